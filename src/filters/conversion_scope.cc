@@ -2,31 +2,23 @@
 
 #include <algorithm>
 
-#include "filters/common/quantity.h"
 #include "filters/common/variables.h"
-#include "filters/regrid/coverage.h"
 
 namespace nearcut {
 namespace {
 
-using ConversionScope = std::vector<ConvertedVariable>;
-
-bool is_selected(const ConversionScope& scope, std::size_t index) {
-  return std::ranges::count(scope, index, &ConvertedVariable::variable_index) != 0;
-}
-
-bool is_of_second_dataset(const StreamVariable& variable) {
-  return variable.name.find(':') != std::string::npos;
-}
-
 bool is_measurement(const StreamVariable& variable) {
-  return !is_categorical_variable(variable) && !is_coverage_column(variable) &&
-         !is_count_variable(variable);
+  return variable.role == ColumnRole::value && variable.kind != VariableKind::flag &&
+         variable.kind != VariableKind::count;
+}
+
+std::string get_units(const StreamVariable& variable) {
+  return get_comparable_units(variable.attributes);
 }
 
 bool is_convertible(const StreamVariable& variable, const std::string& target_units) {
-  const std::string units = get_comparable_units(variable.attributes);
-  return !units.empty() && is_measurement(variable) && find_unit_conversion(units, target_units);
+  const std::string units = get_units(variable);
+  return !units.empty() && find_unit_conversion(units, target_units);
 }
 
 /// UDUNITS converts between all such units, so also between fractions, counts and angles.
@@ -34,159 +26,142 @@ bool is_dimensionless(const std::string& units) {
   return find_unit_conversion(units, "1").has_value();
 }
 
-/// Returns whether the variables have the same standard name, or the same name in two datasets.
-bool is_counterpart(const StreamVariable& left, const StreamVariable& right) {
-  const std::string standard_name = get_text_attribute(left, "standard_name");
-  return left.name.substr(left.name.find(':') + 1) == right.name.substr(right.name.find(':') + 1) ||
-         (!standard_name.empty() && standard_name == get_text_attribute(right, "standard_name"));
+bool have_equal_units(const StreamVariable& left, const StreamVariable& right) {
+  return get_units(left).empty() == get_units(right).empty() &&
+         are_units_equal(get_units(left), get_units(right));
 }
 
-bool have_equal_units(const StreamVariable& left, const StreamVariable& right) {
-  const std::string left_units = get_comparable_units(left.attributes);
-  const std::string right_units = get_comparable_units(right.attributes);
-  return left_units.empty() == right_units.empty() && are_units_equal(left_units, right_units);
+/// Returns whether the variables have the same standard name, or stored origins of the same name.
+bool is_counterpart(const StreamVariable& left, const StreamVariable& right) {
+  const std::string standard_name = get_text_attribute(left, "standard_name");
+  const DatasetVariable* left_origin = left.lineage.stored_origin;
+  const DatasetVariable* right_origin = right.lineage.stored_origin;
+  return &left == &right ||
+         (left_origin != nullptr && right_origin != nullptr &&
+          left_origin->name == right_origin->name) ||
+         (!standard_name.empty() && standard_name == get_text_attribute(right, "standard_name"));
 }
 
 /// Absent units and "1" do not identify a quantity.
 bool is_same_quantity(const StreamVariable& left, const StreamVariable& right) {
-  const std::string units = get_comparable_units(left.attributes);
   return is_counterpart(left, right) ||
-         (have_equal_units(left, right) && !units.empty() && !are_units_equal(units, "1"));
+         (have_equal_units(left, right) && !get_units(left).empty() &&
+          !are_units_equal(get_units(left), "1"));
 }
 
 bool is_unchanged_by_conversion(const StreamVariable& variable, const std::string& target_units) {
-  const Result<UnitConversion> conversion = find_variable_conversion(
-      variable, get_comparable_units(variable.attributes), target_units, std::nullopt);
+  const Result<UnitConversion> conversion =
+      find_variable_conversion(variable, get_units(variable), target_units, std::nullopt);
   return conversion && conversion->scale == 1 && conversion->offset == 0;
+}
+
+/// Returns whether the request may be meant for `other`, and not for `operand`, which is no output.
+bool may_be_unrelated(const ConversionRequest& request, const Schema& schema,
+                      std::span<const ConvertedVariable> scope, const ConvertedVariable& entry) {
+  const StreamVariable& operand = schema.variables[entry.variable_index];
+  const StreamVariable& first = schema.variables[scope.front().variable_index];
+  const auto has_selected = [&](const auto& predicate) {
+    return std::ranges::any_of(scope, [&](const ConvertedVariable& other) {
+      return predicate(schema.variables[other.variable_index]);
+    });
+  };
+  const bool has_offset =
+      find_unit_conversion(entry.units, request.target_units).value_or(UnitConversion()).offset !=
+      0;
+  if (has_offset && operand.scale != VariableScale::difference) {
+    // Without a standard name, it may be a correction of another temperature.
+    if (get_text_attribute(operand, "standard_name").empty() && !request.is_difference &&
+        !has_selected([&](const StreamVariable& other) {
+          return other.is_output && is_counterpart(operand, other);
+        }) &&
+        has_selected([&](const StreamVariable& other) {
+          return other.scale != VariableScale::difference && !is_counterpart(operand, other);
+        })) {
+      return true;
+    }
+  }
+  // `difference` cannot describe variables of both scales.
+  if (has_offset && request.is_difference && operand.scale != VariableScale::unknown &&
+      *request.is_difference != (operand.scale == VariableScale::difference) &&
+      has_selected([&](const StreamVariable& other) { return !is_counterpart(operand, other); })) {
+    return true;
+  }
+  // Convertible units show that it is meant only if they have a dimension and are its own.
+  const bool has_replaced_units = entry.uses_source_units && request.source_units;
+  if ((!has_replaced_units && !is_dimensionless(request.target_units)) ||
+      (first.is_output && is_unchanged_by_conversion(operand, request.target_units))) {
+    return false;
+  }
+  return !has_selected([&](const StreamVariable& other) {
+    return (other.is_output || &other == &first) && is_same_quantity(operand, other) &&
+           (!has_replaced_units || have_equal_units(operand, other));
+  });
 }
 
 /// Returns whether the metadata of `operand` suggest that it is converted like `converted`.
 bool may_need_conversion(const StreamVariable& operand, const StreamVariable& converted,
                          const std::string& target_units) {
   const bool can_convert = is_convertible(operand, target_units);
-  const bool has_no_units = get_comparable_units(operand.attributes).empty();
   return !is_unchanged_by_conversion(operand, target_units) &&
          ((can_convert && !is_dimensionless(target_units)) ||
           have_equal_units(operand, converted) ||
-          ((can_convert || has_no_units || is_of_second_dataset(operand)) &&
+          ((can_convert || get_units(operand).empty() || operand.lineage.input_index > 0) &&
            is_counterpart(operand, converted)));
 }
 
 /// Returns whether `operand` has no units, or the units of `converted` that `from` contradicts.
 bool has_unknown_units(const StreamVariable& operand, const StreamVariable& converted,
                        const ConversionRequest& request) {
-  const std::string units = get_comparable_units(operand.attributes);
-  return units.empty() || (request.source_units && have_equal_units(operand, converted) &&
-                           !are_units_equal(units, *request.source_units));
-}
-
-/// Returns the default of `variables` for a stream whose outputs are all derived later.
-ConversionScope select_operands(const ConversionRequest& request, const Schema& schema) {
-  ConversionScope scope;
-  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
-    const StreamVariable& variable = schema.variables[index];
-    if (!is_of_second_dataset(variable) &&
-        (request.source_units ? is_measurement(variable)
-                              : is_convertible(variable, request.target_units))) {
-      scope.push_back({index, /*uses_source_units=*/true});
-    }
-  }
-  const auto is_other_quantity = [&](const StreamVariable& variable) {
-    return !is_counterpart(variable, schema.variables[scope.front().variable_index]) &&
-           is_convertible(variable, request.target_units);
-  };
-  if (!scope.empty() && !request.is_difference &&
-      std::ranges::any_of(schema.variables, is_other_quantity)) {
-    for (ConvertedVariable& entry : scope) {
-      entry.may_be_correction = true;
-    }
-  }
-  return scope;
-}
-
-/// Adds the convertible variables of second datasets, together with their counterparts, so that
-/// both operands of a comparison have the same units.
-void add_compared_variables(const Schema& schema, const std::string& target_units,
-                            ConversionScope& scope) {
-  const std::vector<StreamVariable>& variables = schema.variables;
-  for (std::size_t index = 0; index < variables.size(); ++index) {
-    if (is_selected(scope, index) || !is_of_second_dataset(variables[index]) ||
-        !is_convertible(variables[index], target_units)) {
-      continue;
-    }
-    const auto is_compared = [&](std::size_t other) {
-      return !is_of_second_dataset(variables[other]) &&
-             is_counterpart(variables[index], variables[other]);
-    };
-    for (std::size_t other = 0; other < variables.size(); ++other) {
-      if (is_compared(other) && !is_selected(scope, other) &&
-          is_convertible(variables[other], target_units)) {
-        scope.push_back({.variable_index = other, .may_be_correction = true});
-      }
-    }
-    const bool may_be_correction = std::ranges::all_of(scope, [&](const auto& entry) {
-      return entry.may_be_correction || !is_compared(entry.variable_index);
-    });
-    scope.push_back({.variable_index = index, .may_be_correction = may_be_correction});
-  }
-}
-
-/// Convertible units show that an operand is meant only if they have a dimension and `from` does
-/// not replace them. Any other must be the quantity of an output, or else of the first operand.
-Status check_selected_operands(const ConversionRequest& request, const Schema& schema,
-                               const ConversionScope& scope) {
-  const bool has_dimension = !is_dimensionless(request.target_units);
-  for (const ConvertedVariable& entry : scope) {
-    const StreamVariable& first = schema.variables[scope.front().variable_index];
-    const StreamVariable& operand = schema.variables[entry.variable_index];
-    const bool has_replaced_units = entry.uses_source_units && request.source_units;
-    if (operand.is_output || (has_dimension && !has_replaced_units) ||
-        (first.is_output && is_unchanged_by_conversion(operand, request.target_units))) {
-      continue;
-    }
-    if (std::ranges::none_of(scope, [&](const ConvertedVariable& other) {
-          const StreamVariable& variable = schema.variables[other.variable_index];
-          return (variable.is_output || &variable == &first) &&
-                 is_same_quantity(operand, variable) &&
-                 (!has_replaced_units || have_equal_units(operand, variable));
-        })) {
-      return make_error(ErrorCode::invalid_argument,
-                        "filter 'convert_units' may apply to '{}', '{}' or both; list the "
-                        "variables to convert in 'variables'",
-                        first.name, operand.name);
-    }
-  }
-  return {};
+  return get_units(operand).empty() ||
+         (request.source_units && have_equal_units(operand, converted) &&
+          !are_units_equal(get_units(operand), *request.source_units));
 }
 
 }  // namespace
 
-ConversionRequest read_conversion_request(JsonObjectReader& parameters) {
-  return {parameters.get_required<std::string>("units"),
-          parameters.get_optional<std::string>("from"), parameters.get_optional<bool>("difference"),
-          read_variable_names(parameters)};
+Result<std::vector<ConvertedVariable>> select_converted_variables(const ConversionRequest& request,
+                                                                  const Schema& schema) {
+  NEARCUT_ASSIGN_OR_RETURN(auto indices, select_variables(schema, request.variable_names));
+  const bool is_default = request.variable_names.empty();
+  // A regrid makes counts and flags floating-point outputs.
+  const auto is_auxiliary = [&](std::size_t index) {
+    return !is_measurement(schema.variables[index]);
+  };
+  if (is_default && !std::ranges::all_of(indices, is_auxiliary)) {
+    std::erase_if(indices, is_auxiliary);
+  }
+  std::vector<ConvertedVariable> scope;
+  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
+    const StreamVariable& variable = schema.variables[index];
+    const bool is_of_other_dataset = variable.lineage.input_index > 0;
+    const bool is_candidate = is_default && is_measurement(variable);
+    if (std::ranges::binary_search(indices, index) ||
+        (is_candidate && indices.empty() && !is_of_other_dataset &&
+         (request.source_units || is_convertible(variable, request.target_units)))) {
+      scope.push_back({index, request.source_units.value_or(get_units(variable)),
+                       /*uses_source_units=*/true});
+    } else if (is_candidate && is_of_other_dataset &&
+               is_convertible(variable, request.target_units)) {
+      scope.push_back({index, get_units(variable)});
+    }
+  }
+  return scope;
 }
 
-Result<ConversionScope> select_converted_variables(const ConversionRequest& request,
-                                                   const Schema& schema) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto indices, select_variables(schema, request.variable_names));
-  ConversionScope scope = indices.empty() ? select_operands(request, schema) : ConversionScope();
-  for (const std::size_t index : indices) {
-    scope.push_back({index, /*uses_source_units=*/true});
-  }
-  if (request.variable_names.empty()) {
-    // A regrid makes counts and flags floating-point outputs.
-    const auto is_auxiliary = [&](const ConvertedVariable& entry) {
-      return !is_measurement(schema.variables[entry.variable_index]);
-    };
-    if (!std::ranges::all_of(scope, is_auxiliary)) {
-      std::erase_if(scope, is_auxiliary);
+Status check_selected_operands(const ConversionRequest& request, const Schema& schema,
+                               std::span<const ConvertedVariable> scope) {
+  for (const ConvertedVariable& entry : scope) {
+    const StreamVariable& operand = schema.variables[entry.variable_index];
+    if (request.variable_names.empty() && !operand.is_output &&
+        may_be_unrelated(request, schema, scope, entry)) {
+      const ConvertedVariable& other = &entry == &scope.front() ? scope.back() : scope.front();
+      return make_error(ErrorCode::invalid_argument,
+                        "filter 'convert_units' may apply to '{}', '{}' or both; list the "
+                        "variables to convert in 'variables'",
+                        schema.variables[other.variable_index].name, operand.name);
     }
-    add_compared_variables(schema, request.target_units, scope);
-    NEARCUT_RETURN_IF_ERROR(check_selected_operands(request, schema, scope));
   }
-  std::ranges::sort(scope, {}, &ConvertedVariable::variable_index);
-  return scope;
+  return {};
 }
 
 Status check_omitted_operands(const ConversionRequest& request, const Schema& schema,
@@ -194,24 +169,26 @@ Status check_omitted_operands(const ConversionRequest& request, const Schema& sc
   if (!request.variable_names.empty()) {
     return {};
   }
-  NEARCUT_ASSIGN_OR_RETURN(const ConversionScope scope,
-                           select_converted_variables(request, schema));
-  const bool reads_converted_variable = std::ranges::any_of(
-      operands.value_indices, [&](std::size_t index) { return is_selected(scope, index); });
-  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto scope, select_converted_variables(request, schema));
+  const auto find_entry = [&](std::size_t index) {
+    return std::ranges::find(scope, index, &ConvertedVariable::variable_index);
+  };
+  const bool ignores_units = operands.operand_units == OperandUnits::ignored;
+  const bool is_combined =
+      !ignores_units || std::ranges::any_of(operands.variable_indices, [&](std::size_t index) {
+        return find_entry(index) != scope.end();
+      });
+  for (const std::size_t index : operands.variable_indices) {
     const StreamVariable& operand = schema.variables[index];
-    const auto selection = std::ranges::find(scope, index, &ConvertedVariable::variable_index);
-    if (!is_measurement(operand) || (selection != scope.end() && selection->uses_source_units)) {
+    const bool is_selected = find_entry(index) != scope.end();
+    if (!is_measurement(operand) || (is_selected && find_entry(index)->uses_source_units)) {
       continue;
     }
-    const bool is_read = operands.value_indices.contains(index);
-    const bool is_omitted = selection == scope.end() && (is_read || is_of_second_dataset(operand));
-    const bool may_be_combined =
-        (is_read && reads_converted_variable) || operands.difference_indices.contains(index);
+    const bool is_omitted = !is_selected && (ignores_units || operand.lineage.input_index > 0);
     for (const ConvertedVariable& entry : scope) {
       const StreamVariable& converted = schema.variables[entry.variable_index];
       if ((is_omitted && may_need_conversion(operand, converted, request.target_units)) ||
-          (may_be_combined && entry.uses_source_units &&
+          (is_combined && entry.uses_source_units &&
            has_unknown_units(operand, converted, request))) {
         return make_error(ErrorCode::invalid_argument,
                           "filter 'convert_units' would convert '{}' but not '{}'{}; list the "

@@ -1,15 +1,15 @@
 #pragma once
 
-#include <cstdint>
 #include <optional>
-#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
-#include "base/json.h"
-#include "stream/schema.h"
+#include "filters/registry.h"
 
-// The variables to which the filter `convert_units` applies.
+// The variables to which the filter `convert_units` applies. Each check returns
+// ErrorCode::invalid_argument, and asks for the parameter "variables", if the default has several
+// readings.
 
 namespace nearcut {
 
@@ -20,32 +20,24 @@ struct ConversionRequest {
   std::vector<std::string> variable_names;
 };
 
-[[nodiscard]] ConversionRequest read_conversion_request(JsonObjectReader& parameters);
-
 struct ConvertedVariable {
   std::size_t variable_index = 0;
-  /// Whether ConversionRequest::source_units replaces the attribute "units".
+  /// The units before the conversion.
+  std::string units;
+  /// Whether ConversionRequest::source_units, if any, describes the variable.
   bool uses_source_units = false;
-  /// Whether it may be a correction of another variable. ConversionRequest::is_difference then does
-  /// not describe it, and it gets an offset only if its metadata state a temperature.
-  bool may_be_correction = false;
 };
 
-/// Returns the listed variables or the default, by ascending index. Returns
-/// ErrorCode::invalid_argument if the default may include unrelated quantities.
+/// Returns the listed variables by ascending index. The default is the outputs, or else the
+/// convertible quantities of the query's dataset, together with those of other datasets.
 [[nodiscard]] Result<std::vector<ConvertedVariable>> select_converted_variables(
     const ConversionRequest& request, const Schema& schema);
 
-/// The variables that the filters after a conversion read.
-struct LaterOperands {
-  /// Read by filters that ignore units.
-  std::set<std::size_t> value_indices;
-  /// Read by the filter `difference`, which converts by the attribute "units".
-  std::set<std::size_t> difference_indices;
-};
+/// Checks that the default includes no unrelated quantity.
+[[nodiscard]] Status check_selected_operands(const ConversionRequest& request, const Schema& schema,
+                                             std::span<const ConvertedVariable> scope);
 
-/// Returns ErrorCode::invalid_argument if the default omits a variable that `request` may be meant
-/// for: one of `operands`, or of a second dataset.
+/// Checks that the default omits none of `operands` for which the conversion may be meant.
 [[nodiscard]] Status check_omitted_operands(const ConversionRequest& request, const Schema& schema,
                                             const LaterOperands& operands);
 

@@ -5,7 +5,6 @@
 #include "base/text.h"
 #include "filters/common/column_kernels.h"
 #include "filters/common/packed_thresholds.h"
-#include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 #include "filters/conversion_scope.h"
 #include "filters/registry.h"
@@ -88,73 +87,72 @@ std::string expand_trend_units(const StreamVariable& variable, const std::string
       std::ranges::any_of(std::array{"year", "yr", "month"}, [&](const char* name) {
         return to_lower_case(target_units).find(name) != std::string::npos;
       });
-  return is_target_in_years || variable.name.find("_trend") == std::string::npos
+  return is_target_in_years || !variable.lineage.has_calendar_year
              ? units
              : std::regex_replace(units, per_year,
                                   fmt::format("({} day)^-1", get_mean_days_per_year(calendar)));
 }
 
-/// Converts a variable that `difference` does not describe.
-Result<UnitConversion> find_stated_conversion(const StreamVariable& variable,
-                                              const std::string& units,
-                                              const std::string& target_units) {
-  const Result<UnitConversion> conversion =
-      find_variable_conversion(variable, units, target_units, std::nullopt);
-  const bool is_stated = get_text_attribute(variable, "standard_name").ends_with("temperature") ||
-                         get_text_attribute(variable, "units_metadata").ends_with("on_scale");
-  if (!conversion || (conversion->offset != 0 && !is_stated)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "it may be a temperature or a correction; list the variables to convert in "
-                      "'variables'");
+Result<std::vector<ConvertedVariable>> bind_conversion(const ConversionRequest& request,
+                                                       Schema& schema) {
+  NEARCUT_ASSIGN_OR_RETURN(auto scope, select_converted_variables(request, schema));
+  for (const ConvertedVariable& entry : scope) {
+    StreamVariable& variable = schema.variables[entry.variable_index];
+    variable = make_computed_variable(variable);
+    variable.attributes["units"] = request.target_units;
+    if (request.is_difference) {
+      set_variable_scale(
+          variable, *request.is_difference ? VariableScale::difference : VariableScale::absolute);
+    }
   }
-  return conversion;
+  return scope;
 }
 
-Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArguments& arguments) {
-  const ConversionRequest request = read_conversion_request(arguments.parameters);
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
-  const std::string& target_units = request.target_units;
-  const std::optional<bool> is_difference = request.is_difference;
-
-  Schema schema = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(const auto scope, select_converted_variables(request, schema));
-  std::vector<VariableConversion> conversions;
-  for (const auto [index, uses_source_units, may_be_correction] : scope) {
-    StreamVariable& variable = schema.variables[index];
-    std::string units = get_comparable_units(variable.attributes);
-    if (uses_source_units) {
-      units = request.source_units.value_or(units);
-    }
-    units = expand_trend_units(variable, units, target_units, schema.grid.calendar);
-    const Result<UnitConversion> conversion =
-        may_be_correction ? find_stated_conversion(variable, units, target_units)
-                          : find_variable_conversion(variable, units, target_units, is_difference);
-    if (!conversion) {
-      return make_error(conversion.error().code,
-                        "filter 'convert_units' cannot convert variable '{}': {}", variable.name,
-                        conversion.error().message);
-    }
-    conversions.push_back({index, *conversion});
-    variable = make_computed_variable(variable);
-    variable.packed_origins =
-        transform_origins(variable.packed_origins, conversion->scale, conversion->offset);
-    variable.attributes["units"] = target_units;
-    if (is_difference && !may_be_correction) {
-      set_scale_kind(variable, *is_difference ? ScaleKind::difference : ScaleKind::on_scale);
-    }
-  }
-  if (conversions.empty()) {
+FilterPlanResult create_convert_units_plan(const ConversionRequest& request,
+                                           const FilterArguments& arguments) {
+  const Schema& input = arguments.input_schema;
+  Schema schema = input;
+  NEARCUT_ASSIGN_OR_RETURN(const auto scope, bind_conversion(request, schema));
+  if (scope.empty()) {
     return make_error(ErrorCode::invalid_argument,
                       "filter 'convert_units': no variable has units that convert to '{:.128}'",
-                      target_units);
+                      request.target_units);
+  }
+  NEARCUT_RETURN_IF_ERROR(check_selected_operands(request, input, scope));
+  std::vector<VariableConversion> conversions;
+  for (const ConvertedVariable& entry : scope) {
+    const StreamVariable& source = input.variables[entry.variable_index];
+    const std::string units =
+        expand_trend_units(source, entry.units, request.target_units, schema.grid.calendar);
+    const Result<UnitConversion> conversion =
+        find_variable_conversion(source, units, request.target_units, request.is_difference);
+    if (!conversion) {
+      return make_error(conversion.error().code,
+                        "filter 'convert_units' cannot convert variable '{}': {}", source.name,
+                        conversion.error().message);
+    }
+    conversions.push_back({entry.variable_index, *conversion});
+    schema.variables[entry.variable_index].packed_origins =
+        transform_origins(source.packed_origins, conversion->scale, conversion->offset);
+    arguments.normal_form.add_values("variable", entry.variable_index, conversion->scale,
+                                     conversion->offset);
   }
   return std::make_unique<ConvertUnitsPlan>(std::move(schema), std::move(conversions));
 }
 
+LogicalFilter parse_convert_units(JsonObjectReader& reader) {
+  const ConversionRequest request{
+      reader.get_required<std::string>("units"), reader.get_optional<std::string>("from"),
+      reader.get_optional<bool>("difference"), read_variable_names(reader)};
+  return make_logical_filter(
+      {.traits = {.is_cellwise = true, .converts_units = true, .preserves_coverage = true},
+       .referenced_names = request.variable_names,
+       .check_later_operands = std::bind_front(check_omitted_operands, request)},
+      request, create_convert_units_plan, bind_conversion);
+}
+
 }  // namespace
 
-FilterDefinition define_convert_units_filter() {
-  return {"convert_units", create_convert_units_plan, read_variable_names};
-}
+FilterDefinition define_convert_units_filter() { return {"convert_units", parse_convert_units}; }
 
 }  // namespace nearcut

@@ -119,21 +119,27 @@ void describe_decoded_variable(StreamVariable& variable) {
   }
 }
 
-Result<std::unique_ptr<FilterPlan>> create_decode_plan(const FilterArguments& arguments) {
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+FilterPlanResult create_decode_plan(const FilterArguments& arguments) {
   // Every chain starts with `decode`, so this precedes the first call of any filter kernel.
   NEARCUT_RETURN_IF_ERROR(apply_simd_target_variable());
   Schema schema = arguments.input_schema;
   for (StreamVariable& variable : schema.variables) {
     if (variable.stored_variable != nullptr) {
+      arguments.normal_form.add_values("variable", variable.lineage.input_index,
+                                       variable.stored_variable->name, variable.column_type);
       describe_decoded_variable(variable);
     }
   }
   return std::make_unique<DecodePlan>(arguments.input_schema, std::move(schema));
 }
 
+LogicalFilter parse_decode(JsonObjectReader& /*parameters*/) {
+  return {.traits = {.decodes_values = true, .is_cellwise = true},
+          .create_plan = create_decode_plan};
+}
+
 }  // namespace
 
-FilterDefinition define_decode_filter() { return {"decode", create_decode_plan}; }
+FilterDefinition define_decode_filter() { return {"decode", parse_decode}; }
 
 }  // namespace nearcut

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 #include "filters/expression/compiler.h"
 #include "filters/expression/evaluator.h"
@@ -103,7 +102,7 @@ class DerivePlan final : public CellwisePlan<DerivePlan> {
   Derivation derivation_;
 };
 
-Status check_derived_name(const std::string& name, const Grid& grid) {
+Status check_derived_name(const std::string& name) {
   constexpr std::size_t kMaxNameLength = 128;
   if (name.size() > kMaxNameLength || name.starts_with('_') ||
       name.find(':') != std::string::npos || list_expression_variables(name) != std::vector{name}) {
@@ -112,6 +111,10 @@ Status check_derived_name(const std::string& name, const Grid& grid) {
                       "most {} letters, digits and underscores, and be no keyword",
                       name, kMaxNameLength);
   }
+  return {};
+}
+
+Status check_coordinate_names(const std::string& name, const Grid& grid) {
   for (const auto& axis : {grid.time, grid.level, grid.lat, grid.lon}) {
     if (name == axis->name || name == axis->name + "_bnds" || name == "bnds" ||
         std::ranges::count(axis->auxiliary_coordinates, name, &AuxiliaryCoordinate::name) != 0) {
@@ -141,57 +144,79 @@ void set_result_types(const ExpressionProgram& program, const Schema& input_sche
   ensure_fill_value(variable);
 }
 
-Result<std::unique_ptr<FilterPlan>> create_derive_plan(const FilterArguments& arguments) {
-  JsonObjectReader& parameters = arguments.parameters;
-  StreamVariable variable{.name = parameters.get_required<std::string>("variable"),
-                          .is_output = parameters.get_optional<bool>("output").value_or(true)};
-  const auto text = parameters.get_required<std::string>("expression");
-  const auto long_name = parameters.get_optional<std::string>("long_name");
-  variable.attributes["long_name"] = long_name.value_or(text);
-  if (const auto units = parameters.get_optional<std::string>("units")) {
-    variable.attributes["units"] = *units;
-  }
-  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+/// A count is valid, and 0, where all its input is missing.
+bool can_fill_missing_cells(const ExpressionProgram& program, const Schema& schema) {
+  const std::vector<std::size_t> indices = program.list_variable_indices();
+  const auto is_count = [&](std::size_t index) {
+    return schema.variables[index].lineage.has_computed_count;
+  };
+  const auto has_opcode = [&](Opcode opcode) {
+    return std::ranges::count(program.instructions, opcode, &Instruction::opcode) != 0;
+  };
+  return std::ranges::all_of(indices, is_count) ||
+         (has_opcode(Opcode::select) && std::ranges::any_of(indices, is_count)) ||
+         has_opcode(Opcode::test_missing) || has_opcode(Opcode::test_nan);
+}
 
-  Schema schema = arguments.input_schema;
-  NEARCUT_RETURN_IF_ERROR(check_derived_name(variable.name, schema.grid));
-  NEARCUT_ASSIGN_OR_RETURN(const ExpressionProgram program, compile_expression(text, schema));
+struct DeriveParameters {
+  /// Has the name and the attributes that the query states.
+  StreamVariable variable;
+  std::string expression;
+};
+
+Result<Derivation> bind_derive(const DeriveParameters& parameters, Schema& schema) {
+  NEARCUT_RETURN_IF_ERROR(check_derived_name(parameters.variable.name));
+  NEARCUT_ASSIGN_OR_RETURN(const ExpressionProgram program,
+                           compile_expression(parameters.expression, schema));
+  StreamVariable variable = parameters.variable;
   set_result_types(program, schema, variable);
   variable.packed_origins = infer_packed_origins(program, schema);
-  // A name such as "anomaly" decides for `sst - 300`. The default long_name must not decide.
-  const ScaleKind named_kind = infer_scale_kind(
-      {.name = variable.name, .attributes = {{"long_name", long_name.value_or("")}}});
-  const std::optional<ScaleKind> computed_kind =
-      infer_result_scale_kind(program, schema, get_text_attribute(variable, "units"));
-  if (named_kind != ScaleKind::on_scale && computed_kind != ScaleKind::difference) {
-    set_scale_kind(variable,
-                   computed_kind == ScaleKind::on_scale ? ScaleKind::ambiguous : named_kind);
-  } else if (computed_kind) {
-    set_scale_kind(variable, *computed_kind);
-  } else {
-    assume_on_scale(variable);
+  set_variable_scale(variable,
+                     infer_result_scale(program, schema, get_text_attribute(variable, "units")));
+  for (const std::size_t index : program.list_variable_indices()) {
+    variable.lineage.operand_ids.push_back(schema.variables[index].id);
   }
+  variable.lineage.fills_missing_cells = can_fill_missing_cells(program, schema);
+  const auto fill_value = variable.is_output && variable.output_type == DataType::int64
+                              ? variable.fill_value
+                              : std::nullopt;
   const std::size_t index =
       std::ranges::find(schema.variables, variable.name, &StreamVariable::name) -
       schema.variables.begin();
   schema.variables.resize(std::max(schema.variables.size(), index + 1));
-  const auto fill_value = variable.is_output && variable.output_type == DataType::int64
-                              ? variable.fill_value
-                              : std::nullopt;
   schema.variables[index] = std::move(variable);
   const ExpressionType numeric_type = std::max(program.result_type, ExpressionType::integer);
-  return std::make_unique<DerivePlan>(
-      std::move(schema), Derivation{build_conversion(program, numeric_type), index, fill_value});
+  return Derivation{build_conversion(program, numeric_type), index, fill_value};
 }
 
-std::vector<std::string> list_derive_variables(JsonObjectReader& parameters) {
-  return list_expression_variables(parameters.get_required<std::string>("expression"));
+FilterPlanResult create_derive_plan(const DeriveParameters& parameters,
+                                    const FilterArguments& arguments) {
+  Schema schema = arguments.input_schema;
+  NEARCUT_RETURN_IF_ERROR(check_coordinate_names(parameters.variable.name, schema.grid));
+  NEARCUT_ASSIGN_OR_RETURN(Derivation derivation, bind_derive(parameters, schema));
+  arguments.normal_form.add_values("variable", derivation.variable_index,
+                                   derivation.fill_value.has_value());
+  derivation.program.write_normal_form(arguments.normal_form);
+  return std::make_unique<DerivePlan>(std::move(schema), std::move(derivation));
+}
+
+LogicalFilter parse_derive(JsonObjectReader& parameters) {
+  StreamVariable variable{.name = parameters.get_required<std::string>("variable"),
+                          .is_output = parameters.get_optional<bool>("output").value_or(true)};
+  const auto text = parameters.get_required<std::string>("expression");
+  variable.attributes["long_name"] =
+      parameters.get_optional<std::string>("long_name").value_or(text);
+  if (const auto units = parameters.get_optional<std::string>("units")) {
+    variable.attributes["units"] = *units;
+  }
+  return make_logical_filter({.traits = {.is_cellwise = true, .evaluates_expression = true},
+                              .referenced_names = list_expression_variables(text)},
+                             DeriveParameters{std::move(variable), text}, create_derive_plan,
+                             bind_derive);
 }
 
 }  // namespace
 
-FilterDefinition define_derive_filter() {
-  return {"derive", create_derive_plan, list_derive_variables};
-}
+FilterDefinition define_derive_filter() { return {"derive", parse_derive}; }
 
 }  // namespace nearcut

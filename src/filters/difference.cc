@@ -1,7 +1,6 @@
 // The filter `difference`: one variable less another, which usually comes from a second dataset.
 
 #include "filters/common/column_kernels.h"
-#include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 #include "grid/units.h"
@@ -84,29 +83,44 @@ Result<UnitConversion> find_operand_conversion(const StreamVariable& variable,
   return *conversion;
 }
 
-Result<std::unique_ptr<FilterPlan>> create_difference_plan(const FilterArguments& arguments) {
-  const std::vector<std::string> names = read_pair_names(arguments.parameters);
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
-  Schema schema = arguments.input_schema;
+Result<DifferenceSettings> bind_difference(const std::vector<std::string>& names, Schema& schema) {
   NEARCUT_ASSIGN_OR_RETURN(const VariablePair pair, select_pair(schema, names));
-  StreamVariable& variable = schema.variables[pair.variable_index];
-  NEARCUT_ASSIGN_OR_RETURN(const UnitConversion conversion,
-                           find_operand_conversion(variable, schema.variables[pair.other_index]));
-  // A temperature less its bias is still a temperature.
-  const bool keeps_scale =
-      infer_scale_kind(schema.variables[pair.other_index]) == ScaleKind::difference;
-  variable = make_related_variable(variable, "difference", "difference");
-  if (!keeps_scale) {
-    set_scale_kind(variable, ScaleKind::difference);
-  }
+  const StreamVariable& source = schema.variables[pair.variable_index];
+  const StreamVariable& other = schema.variables[pair.other_index];
+  NEARCUT_ASSIGN_OR_RETURN(const UnitConversion conversion, find_operand_conversion(source, other));
+  StreamVariable variable = make_related_variable(source, "difference", "difference");
+  variable.lineage.operand_ids.push_back(other.id);
   variable.is_output = true;
-  return std::make_unique<DifferencePlan>(std::move(schema), DifferenceSettings{pair, conversion});
+  // A temperature less its bias is still a temperature.
+  if (other.scale != VariableScale::difference) {
+    const bool is_known =
+        other.scale == VariableScale::absolute || source.scale == VariableScale::difference;
+    set_variable_scale(variable, is_known ? VariableScale::difference : VariableScale::unknown);
+  }
+  schema.variables[pair.variable_index] = std::move(variable);
+  return DifferenceSettings{pair, conversion};
+}
+
+FilterPlanResult create_difference_plan(const std::vector<std::string>& names,
+                                        const FilterArguments& arguments) {
+  Schema schema = arguments.input_schema;
+  NEARCUT_ASSIGN_OR_RETURN(const DifferenceSettings settings, bind_difference(names, schema));
+  arguments.normal_form.add_values("variable", settings.pair.variable_index);
+  arguments.normal_form.add_values("other", settings.pair.other_index, settings.conversion.scale,
+                                   settings.conversion.offset);
+  return std::make_unique<DifferencePlan>(std::move(schema), settings);
+}
+
+LogicalFilter parse_difference(JsonObjectReader& parameters) {
+  const std::vector<std::string> names = read_pair_names(parameters);
+  return make_logical_filter(
+      {.traits = {.is_cellwise = true, .operand_units = OperandUnits::converted},
+       .referenced_names = names},
+      names, create_difference_plan, bind_difference);
 }
 
 }  // namespace
 
-FilterDefinition define_difference_filter() {
-  return {"difference", create_difference_plan, read_pair_names};
-}
+FilterDefinition define_difference_filter() { return {"difference", parse_difference}; }
 
 }  // namespace nearcut

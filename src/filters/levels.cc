@@ -28,32 +28,42 @@ Result<std::int64_t> find_level(const Axis& axis, double value, bool accepts_nea
       is_float32 ? fmt::format("{}", static_cast<float>(*nearest)) : fmt::format("{}", *nearest));
 }
 
-Result<std::unique_ptr<FilterPlan>> create_levels_plan(const FilterArguments& arguments) {
-  JsonObjectReader& parameters = arguments.parameters;
-  const auto values = parameters.get_required<std::vector<double>>("values");
-  const bool accepts_nearest = parameters.get_choice("method", {"exact", "nearest"}) == "nearest";
-  Schema schema = arguments.input_schema;
-  if (values.empty()) {
-    parameters.record_error("'values' is empty");
-  }
-  if (!schema.grid.level->is_dimension || schema.grid.level->name != "level") {
-    parameters.record_error("the input has no dimension 'level'");
-  }
-  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+struct LevelsParameters {
+  std::vector<double> values;
+  bool accepts_nearest = false;
+};
 
+FilterPlanResult create_levels_plan(const LevelsParameters& parameters,
+                                    const FilterArguments& arguments) {
+  Schema schema = arguments.input_schema;
+  if (!schema.grid.level->is_dimension || schema.grid.level->name != "level") {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'levels': the input has no dimension 'level'");
+  }
   std::set<std::int64_t> distinct_indices;
-  for (const double value : values) {
+  for (const double value : parameters.values) {
     NEARCUT_ASSIGN_OR_RETURN(const auto index,
-                             find_level(*schema.grid.level, value, accepts_nearest));
+                             find_level(*schema.grid.level, value, parameters.accepts_nearest));
     distinct_indices.insert(index);
   }
   GatherIndices indices{.level = {distinct_indices.begin(), distinct_indices.end()}};
   schema.grid.level = std::make_shared<Axis>(gather_axis(*schema.grid.level, indices.level));
+  arguments.normal_form.add_list("levels", schema.grid.level->values);
   return create_gather_plan(std::move(schema), std::move(indices));
+}
+
+LogicalFilter parse_levels(JsonObjectReader& reader) {
+  LevelsParameters parameters{reader.get_required<std::vector<double>>("values"),
+                              reader.get_choice("method", {"exact", "nearest"}) == "nearest"};
+  if (parameters.values.empty()) {
+    reader.record_error("'values' is empty");
+  }
+  return make_logical_filter({.traits = {.is_cellwise = true, .preserves_coverage = true}},
+                             std::move(parameters), create_levels_plan);
 }
 
 }  // namespace
 
-FilterDefinition define_levels_filter() { return {"levels", create_levels_plan}; }
+FilterDefinition define_levels_filter() { return {"levels", parse_levels}; }
 
 }  // namespace nearcut

@@ -73,24 +73,34 @@ class MaskPlan final : public CellwisePlan<MaskPlan> {
   ExpressionProgram condition_;
 };
 
-Result<std::unique_ptr<FilterPlan>> create_mask_plan(const FilterArguments& arguments) {
-  const auto text = arguments.parameters.get_required<std::string>("keep");
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
-  NEARCUT_ASSIGN_OR_RETURN(ExpressionProgram condition,
-                           compile_condition(text, arguments.input_schema));
-  Schema schema = arguments.input_schema;
+Result<ExpressionProgram> bind_mask(const std::string& text, Schema& schema) {
+  NEARCUT_ASSIGN_OR_RETURN(ExpressionProgram condition, compile_condition(text, schema));
   for (StreamVariable& variable : schema.variables) {
     ensure_fill_value(variable);
   }
+  return condition;
+}
+
+FilterPlanResult create_mask_plan(const std::string& text, const FilterArguments& arguments) {
+  Schema schema = arguments.input_schema;
+  NEARCUT_ASSIGN_OR_RETURN(ExpressionProgram condition, bind_mask(text, schema));
+  condition.write_normal_form(arguments.normal_form);
   return std::make_unique<MaskPlan>(std::move(schema), std::move(condition));
 }
 
-std::vector<std::string> list_mask_variables(JsonObjectReader& parameters) {
-  return list_expression_variables(parameters.get_required<std::string>("keep"));
+LogicalFilter parse_mask(JsonObjectReader& parameters) {
+  const auto text = parameters.get_required<std::string>("keep");
+  return make_logical_filter({.traits = {.is_predicate = true,
+                                         .is_cellwise = true,
+                                         .evaluates_expression = true,
+                                         .removes_cells = true,
+                                         .preserves_coverage = true},
+                              .referenced_names = list_expression_variables(text)},
+                             text, create_mask_plan, bind_mask);
 }
 
 }  // namespace
 
-FilterDefinition define_mask_filter() { return {"mask", create_mask_plan, list_mask_variables}; }
+FilterDefinition define_mask_filter() { return {"mask", parse_mask}; }
 
 }  // namespace nearcut

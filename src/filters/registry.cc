@@ -6,7 +6,6 @@ namespace nearcut {
 FilterDefinition define_anomaly_filter();
 FilterDefinition define_convert_units_filter();
 FilterDefinition define_correlation_filter();
-FilterDefinition define_decode_filter();
 FilterDefinition define_derive_filter();
 FilterDefinition define_difference_filter();
 FilterDefinition define_gradient_filter();

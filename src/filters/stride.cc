@@ -88,13 +88,16 @@ AxisMapping subsample_horizontal_axis(std::shared_ptr<const Axis>& axis, std::in
   return mapping;
 }
 
-Result<std::unique_ptr<FilterPlan>> create_stride_plan(const FilterArguments& arguments) {
-  const std::int64_t time_step = read_step(arguments.parameters, "time");
-  const std::int64_t level_step = read_step(arguments.parameters, "level");
-  const std::int64_t lat_step = read_step(arguments.parameters, "lat");
-  const std::int64_t lon_step = read_step(arguments.parameters, "lon");
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+struct StrideParameters {
+  std::int64_t time_step = 1;
+  std::int64_t level_step = 1;
+  std::int64_t lat_step = 1;
+  std::int64_t lon_step = 1;
+};
 
+FilterPlanResult create_stride_plan(const StrideParameters& parameters,
+                                    const FilterArguments& arguments) {
+  const auto [time_step, level_step, lat_step, lon_step] = parameters;
   Schema schema = arguments.input_schema;
   const std::int64_t first_box_step = std::min(
       count_steps_before(*schema.grid.time, arguments.first_box_midpoint.value_or(-HUGE_VAL)),
@@ -106,11 +109,22 @@ Result<std::unique_ptr<FilterPlan>> create_stride_plan(const FilterArguments& ar
     indices.horizontal = {subsample_horizontal_axis(schema.grid.lat, lat_step),
                           subsample_horizontal_axis(schema.grid.lon, lon_step)};
   }
+  arguments.normal_form.add_values("steps", time_step, level_step, lat_step, lon_step);
+  arguments.selection_form.add_values("first_step", first_box_step % time_step);
   return create_gather_plan(std::move(schema), std::move(indices));
+}
+
+LogicalFilter parse_stride(JsonObjectReader& reader) {
+  const StrideParameters parameters{read_step(reader, "time"), read_step(reader, "level"),
+                                    read_step(reader, "lat"), read_step(reader, "lon")};
+  return make_logical_filter(
+      {.traits = {.resamples_cells = parameters.lat_step > 1 || parameters.lon_step > 1,
+                  .time_stride = parameters.time_step}},
+      parameters, create_stride_plan);
 }
 
 }  // namespace
 
-FilterDefinition define_stride_filter() { return {"stride", create_stride_plan}; }
+FilterDefinition define_stride_filter() { return {"stride", parse_stride}; }
 
 }  // namespace nearcut

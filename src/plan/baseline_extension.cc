@@ -44,7 +44,8 @@ void BaselineExtension::align_with_axis(const Axis& time) {
   }
 }
 
-Result<std::unique_ptr<FilterPlan>> BaselineExtension::create_crop_plan(Schema schema) const {
+FilterPlanResult BaselineExtension::create_crop_plan(const FilterArguments& arguments) const {
+  Schema schema = arguments.input_schema;
   std::vector<std::int64_t> steps;
   for (std::int64_t step = 0; step < schema.grid.time->size(); ++step) {
     if (midpoints_.contains(get_step_midpoint(*schema.grid.time, step))) {
@@ -57,7 +58,40 @@ Result<std::unique_ptr<FilterPlan>> BaselineExtension::create_crop_plan(Schema s
         "empty selection: the filters before the baseline keep no time step in the box");
   }
   schema.grid.time = std::make_shared<Axis>(gather_axis(*schema.grid.time, steps));
+  arguments.selection_form.add_values("steps", steps.front(), steps.back());
   return create_gather_plan(std::move(schema), {.time = std::move(steps)});
+}
+
+Status extend_to_baseline(BoundQuery& bound) {
+  // Each such filter runs all earlier ones at least twice.
+  const auto count = std::ranges::count_if(
+      bound.filters, [](const BoundFilter& filter) { return filter.logical.has_baseline; });
+  if (count > 1) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the query has {} filters that use a baseline; the limit is 1", count);
+  }
+  const auto reader = std::ranges::find_if(
+      bound.filters, [](const BoundFilter& filter) { return filter.logical.baseline.has_value(); });
+  if (reader == bound.filters.end()) {
+    return {};
+  }
+  NEARCUT_ASSIGN_OR_RETURN(
+      auto created, BaselineExtension::create_extension(bound.inputs.front().dataset->grid,
+                                                        reader->box, *reader->logical.baseline));
+  if (!created) {
+    return {};
+  }
+  const auto extension = std::make_shared<BaselineExtension>(*std::move(created));
+  const auto crop = bound.filters.insert(
+      std::next(reader),
+      {"crop_time",
+       {.traits = {.time_stride = 1},
+        .create_plan = std::bind_front(&BaselineExtension::create_crop_plan, extension)}});
+  for (auto filter = bound.filters.begin(); filter != crop; ++filter) {
+    filter->box = extension->get_extended_box();
+    filter->baseline_extension = extension;
+  }
+  return {};
 }
 
 }  // namespace nearcut

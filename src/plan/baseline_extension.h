@@ -5,7 +5,7 @@
 
 #include "filters/common/columns.h"
 #include "filters/time/time_axis.h"
-#include "stream/filter.h"
+#include "plan/bound_query.h"
 
 namespace nearcut {
 
@@ -24,7 +24,7 @@ class BaselineExtension {
   /// Widens the crop to whole steps of `time`, into which a filter has combined the steps.
   void align_with_axis(const Axis& time);
 
-  [[nodiscard]] Result<std::unique_ptr<FilterPlan>> create_crop_plan(Schema schema) const;
+  [[nodiscard]] FilterPlanResult create_crop_plan(const FilterArguments& arguments) const;
 
  private:
   Box extended_box_;
@@ -32,5 +32,9 @@ class BaselineExtension {
   /// The midpoints of the time steps that the crop keeps.
   ValueRange midpoints_;
 };
+
+/// If a baseline lies outside the box, extends the box of the filters up to the one that reads it,
+/// and inserts a filter after that one which crops the stream.
+[[nodiscard]] Status extend_to_baseline(BoundQuery& bound);
 
 }  // namespace nearcut

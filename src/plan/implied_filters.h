@@ -1,21 +1,22 @@
 #pragma once
 
-#include <cstddef>
-#include <vector>
+#include "plan/bound_query.h"
 
-#include "plan/chain_rules.h"
-
-// Filters that the planner inserts into a chain.
+// Passes that insert filters into a chain, or extend their output. Whether an inserted filter needs
+// a stage may depend on the grid, and then shows when it is planned.
 
 namespace nearcut {
 
-/// If `filters[index]` has a halo and `grid`, its input grid, has gaps, inserts a filter at `index`
-/// that fills each gap with missing cells, and one after that filter that removes them.
-void insert_gap_padding(std::vector<FilterRequest>& filters, std::size_t index, const Grid& grid);
+/// Inserts a filter before each one with a halo that fills the gaps of its input grid with missing
+/// cells, and one after it that removes them.
+void insert_gap_padding(BoundQuery& bound);
 
-/// Repeats each earlier `polygon` after `filters[index]`, for the variables to which that filter
-/// can give values in cells where all its input is missing.
-[[nodiscard]] Status insert_polygon_masks(std::vector<FilterRequest>& filters, std::size_t index,
-                                          const Schema& input_schema, const Schema& output_schema);
+/// Repeats each region mask after the later filters that can give values to cells in which all
+/// their input is missing.
+void insert_region_masks(BoundQuery& bound);
+
+/// Sets BoundFilter::integrated_axes of each regrid whose coverage columns a later area or integral
+/// needs. Returns ErrorCode::invalid_argument if masked cells would count towards one.
+[[nodiscard]] Status request_coverage_columns(BoundQuery& bound);
 
 }  // namespace nearcut

@@ -53,6 +53,15 @@ std::vector<const Json*> read_filters(JsonObjectReader& reader) {
 
 }  // namespace
 
+Status check_variable_count(std::string_view filter_name, std::size_t variable_count) {
+  if (variable_count > kMaxVariableCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter '{}' outputs {} variables; the limit is {}", filter_name,
+                      variable_count, kMaxVariableCount);
+  }
+  return {};
+}
+
 Result<Query> parse_query(const Json& document) {
   JsonObjectReader reader(document, "query");
   Query query;

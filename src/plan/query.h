@@ -29,6 +29,9 @@ struct Query {
   std::optional<DataType> floating_point_type;
 };
 
+/// Returns ErrorCode::invalid_argument if the output of a filter exceeds kMaxVariableCount.
+[[nodiscard]] Status check_variable_count(std::string_view filter_name, std::size_t variable_count);
+
 [[nodiscard]] Result<Query> parse_query(const Json& document);
 
 }  // namespace nearcut

@@ -3,22 +3,15 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/text.h"
-#include "filters/common/quantity.h"
 #include "filters/time/periods.h"
 #include "filters/time/time_axis.h"
 #include "grid/axis_factory.h"
-#include "grid/metadata_corrections.h"
 #include "grid/time_segments.h"
+#include "plan/baseline_extension.h"
+#include "plan/bound_query.h"
 
 namespace nearcut {
 namespace {
-
-tl::unexpected<Error> make_unknown_variable_error(const Dataset& dataset, std::string_view name) {
-  return make_error(ErrorCode::invalid_argument,
-                    "unknown variable '{}' in dataset '{}'; valid variables: {}", name,
-                    dataset.name, join_names(get_stored_variable_names(dataset)));
-}
 
 std::vector<Boundary> make_boundaries(IndexRange range, const Axis& dataset_axis,
                                       std::int64_t chunk_extent, std::int64_t segment_extent) {
@@ -82,91 +75,6 @@ Source make_source(std::shared_ptr<const Dataset> dataset, const Selection& sele
           selection.level.begin,
           selection.lat.begin,
           selection.lon.begin};
-}
-
-/// Returns whether an override has made all `flag_values` missing, so the rest are measurements.
-bool has_only_missing_flags(const DatasetVariable& stored) {
-  const auto flags = get_attribute<std::vector<double>>(stored.attributes, "flag_values");
-  return !flags.empty() && std::ranges::all_of(flags, [&](double flag) {
-    return stored.packings.front().is_missing_value(flag);
-  });
-}
-
-StreamVariable describe_stored_variable(const DatasetVariable& stored) {
-  Attributes attributes = stored.attributes;
-  if (Packing unused_packing; !stored.is_flag && has_only_missing_flags(stored)) {
-    mark_sentinel_flags_missing(attributes, unused_packing);
-  }
-  const bool keeps_type = stored.is_flag || stored.stored_type == DataType::float64;
-  return {.name = stored.name,
-          .column_type = stored.stored_type,
-          .output_type = keeps_type ? stored.stored_type : DataType::float32,
-          .attributes = std::move(attributes),
-          .stored_variable = &stored,
-          .packed_origins = {{&stored}}};
-}
-
-void add_variable(Source& source, std::size_t variable_index, std::string name, bool is_output,
-                  Schema& schema) {
-  source.scan.variable_indices.push_back(variable_index);
-  StreamVariable& variable = schema.variables.emplace_back(
-      describe_stored_variable(source.scan.dataset->variables[variable_index]));
-  variable.name = std::move(name);
-  variable.is_output = is_output;
-  variable.stored_time_offset = source.time_offset;
-}
-
-bool is_second_dataset_reference(const std::string& reference) {
-  return reference.find(':') != std::string::npos;
-}
-
-Status add_primary_variables(const Query& query, const SourceVariableRequest& request,
-                             Source& source, Schema& schema) {
-  const Dataset& dataset = *source.scan.dataset;
-  const std::vector<std::string> names = get_stored_variable_names(dataset);
-  const auto add_once = [&](std::size_t index, bool is_output) {
-    if (std::ranges::count(source.scan.variable_indices, index) == 0) {
-      add_variable(source, index, names[index], is_output, schema);
-    }
-  };
-  // A name that the dataset lacks may be created by a filter; the chain checks that.
-  for (const std::string& name : query.variable_names) {
-    if (const auto index = find_name(names, name)) {
-      add_once(*index, /*is_output=*/true);
-    }
-  }
-  std::vector<bool> is_referenced(names.size());
-  for (const std::string& reference : request.referenced_names) {
-    for (const std::size_t index : find_referenced_variables(names, reference)) {
-      is_referenced[index] = true;
-    }
-  }
-  for (std::size_t index = 0; index < names.size(); ++index) {
-    const bool is_auxiliary = is_referenced[index] && dataset.variables[index].is_flag &&
-                              !request.outputs_referenced_flags && names.size() > 1;
-    const bool is_output =
-        query.variable_names.empty() && !is_auxiliary &&
-        !(request.averages_variables &&
-          is_categorical_variable(describe_stored_variable(dataset.variables[index])));
-    if (is_output || is_referenced[index]) {
-      add_once(index, is_output);
-    }
-  }
-  if (!schema.variables.empty()) {
-    return {};
-  }
-  if (std::ranges::any_of(request.referenced_names, is_second_dataset_reference)) {
-    // Tasks follow the segments of the query's dataset, so they read one of its variables.
-    add_once(0, /*is_output=*/false);
-    return {};
-  }
-  if (query.variable_names.empty()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "dataset '{}' has only flag variables ({}), which are averaged only if "
-                      "'variables' names them",
-                      dataset.name, join_names(names));
-  }
-  return make_unknown_variable_error(dataset, query.variable_names.front());
 }
 
 Status check_same_axis(const Axis& expected, const Axis& actual, const auto& is_same_cell,
@@ -256,24 +164,9 @@ Status check_same_grid(const Grid& expected, const Source& expected_source, cons
   return check_same_coordinates(*expected.lon, *actual.lon);
 }
 
-/// Adds the source of `reference`, which has the form "DATASET:VARIABLE", unless it exists.
-Status add_second_source(const std::string& reference, const Query& query,
-                         const DatasetResolver& resolve_dataset, QueryPlan& plan, Schema& schema) {
-  const std::size_t separator = reference.find(':');
-  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, resolve_dataset(reference.substr(0, separator)));
-  const std::string name = reference.substr(separator + 1);
-  const auto indices = find_referenced_variables(get_stored_variable_names(*dataset), name);
-  if (indices.empty()) {
-    return make_unknown_variable_error(*dataset, name);
-  }
-  const std::size_t variable_index = std::ranges::max(
-      indices, {}, [&](std::size_t index) { return dataset->variables[index].name.size(); });
-  const std::string column_name =
-      reference.substr(0, separator + 1) + dataset->variables[variable_index].name;
-  if (std::ranges::count(schema.variables, column_name, &StreamVariable::name) != 0) {
-    return {};
-  }
-  Box box = query.box;
+/// Returns the source of a further dataset, which must be on the grid of stream 0.
+Result<Source> make_second_source(const std::shared_ptr<const Dataset>& dataset, Box box,
+                                  const Source& first_source, const Schema& schema) {
   if (!box.lon) {
     // Starts the selection at the same cell if the datasets differ in longitude convention.
     const double west = schema.grid.lon->lower_bounds.front();
@@ -281,15 +174,12 @@ Status add_second_source(const std::string& reference, const Query& query,
   }
   NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset->grid, box));
   Source source = make_source(dataset, selection);
-  if (const Status status =
-          check_same_grid(schema.grid, plan.sources.front(), selection.grid, source);
+  if (const Status status = check_same_grid(schema.grid, first_source, selection.grid, source);
       !status) {
     return make_error(ErrorCode::invalid_argument, "datasets '{}' and '{}' are not on one grid: {}",
-                      query.dataset_name, dataset->name, status.error().message);
+                      first_source.scan.dataset->name, dataset->name, status.error().message);
   }
-  add_variable(plan.sources.emplace_back(std::move(source)), variable_index, column_name,
-               /*is_output=*/false, schema);
-  return {};
+  return source;
 }
 
 void set_input_sizes(const Schema& schema, QueryPlan& plan) {
@@ -311,51 +201,33 @@ void set_input_sizes(const Schema& schema, QueryPlan& plan) {
 
 }  // namespace
 
-std::vector<std::string> get_variable_names(const Schema& schema) {
-  std::vector<std::string> names;
-  for (const StreamVariable& variable : schema.variables) {
-    names.push_back(variable.name);
-  }
-  return names;
-}
-
-std::vector<std::string> get_stored_variable_names(const Dataset& dataset) {
-  std::vector<std::string> names;
-  for (const DatasetVariable& variable : dataset.variables) {
-    names.push_back(variable.name);
-  }
-  return names;
-}
-
-Result<Schema> plan_sources(const Query& query, const SourceVariableRequest& request,
-                            const DatasetResolver& resolve_dataset, QueryPlan& plan) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, resolve_dataset(query.dataset_name));
-  NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset->grid, query.box));
+Result<Schema> plan_sources(const BoundQuery& bound, QueryPlan& plan) {
+  const BoundFilter& decode = bound.filters.front();
+  const std::shared_ptr<const Dataset>& dataset = bound.inputs.front().dataset;
+  NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset->grid, decode.box));
   Schema schema = make_source_schema(*dataset, selection);
   plan.sources.push_back(make_source(dataset, selection));
-  NEARCUT_RETURN_IF_ERROR(add_primary_variables(query, request, plan.sources.front(), schema));
-  for (const std::string& reference : request.referenced_names) {
-    if (is_second_dataset_reference(reference)) {
-      NEARCUT_RETURN_IF_ERROR(add_second_source(reference, query, resolve_dataset, plan, schema));
+  for (const StreamVariable& variable : bound.stored_variables) {
+    if (!is_column_needed(decode, variable.id)) {
+      continue;
     }
+    if (const std::size_t input_index = variable.lineage.input_index; input_index > 0) {
+      NEARCUT_ASSIGN_OR_RETURN(Source source,
+                               make_second_source(bound.inputs[input_index].dataset, decode.box,
+                                                  plan.sources.front(), schema));
+      plan.sources.push_back(std::move(source));
+    }
+    Source& source = plan.sources.back();
+    source.scan.variable_indices.push_back(variable.stored_variable -
+                                           source.scan.dataset->variables.data());
+    schema.variables.emplace_back(variable).stored_time_offset = source.time_offset;
   }
   set_input_sizes(schema, plan);
+  if (decode.baseline_extension) {
+    plan.selected_bytes = plan.selected_bytes / schema.grid.time->size() *
+                          decode.baseline_extension->get_box_step_count();
+  }
   return schema;
-}
-
-std::vector<std::size_t> find_referenced_variables(const std::vector<std::string>& variable_names,
-                                                   const std::string& reference) {
-  if (const auto index = find_name(variable_names, reference)) {
-    return {*index};
-  }
-  std::vector<std::size_t> indices;
-  const std::string lower_case_reference = to_lower_case(reference);
-  for (std::size_t index = 0; index < variable_names.size(); ++index) {
-    if (lower_case_reference.starts_with(to_lower_case(variable_names[index]) + "_")) {
-      indices.push_back(index);
-    }
-  }
-  return indices;
 }
 
 Region to_dataset_region(const Source& source, const Region& stream_region) {

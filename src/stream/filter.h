@@ -65,6 +65,10 @@ class FilterPlan {
   virtual ~FilterPlan() = default;
 
   [[nodiscard]] const Schema& get_output_schema() const { return output_schema_; }
+  /// Lets the planner assign column ids before it shares the plan.
+  [[nodiscard]] std::vector<StreamVariable>& get_mutable_output_variables() {
+    return output_schema_.variables;
+  }
 
   /// Returns the input regions that `output_region` needs, halos included, in the order in which
   /// they are to be streamed. A region that is listed twice is a second pass.

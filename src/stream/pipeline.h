@@ -10,6 +10,7 @@
 
 #include "memory/block_pool.h"
 #include "stream/filter.h"
+#include "stream/filter_traits.h"
 
 namespace nearcut {
 
@@ -25,6 +26,15 @@ struct Stage {
   /// For each input variable, its index among the columns of the preceding stage or the source.
   std::vector<std::size_t> input_columns;
   std::shared_ptr<const FilterPlan> plan;
+  FilterTraits traits;
+  /// The input columns that the filter's parameters name.
+  std::vector<ColumnId> referenced_ids;
+  /// Equal normal forms of the first n stages mean that they compute the same function of the
+  /// stored cells, however the queries spell them. They hold no box, dataset or version.
+  std::string normal_form;
+  /// What the stage's bytes also depend on, besides its input cells: values that follow from the
+  /// box or the dataset's time axis, such as step weights.
+  std::string selection_form;
 };
 
 struct StageStatistics {

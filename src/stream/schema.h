@@ -23,6 +23,41 @@ struct PackedOrigin {
   bool operator==(const PackedOrigin&) const = default;
 };
 
+/// Identifies a column within one query. A filter that passes values on keeps their id, also if it
+/// moves cells or makes them missing. The planner gives an id to each column that a filter
+/// computes.
+enum class ColumnId : std::int32_t { unassigned = -1 };
+
+enum class ColumnRole : std::uint8_t {
+  value,
+  /// See filters/regrid/coverage.h. No query can name such a column, and it has no id.
+  coverage,
+};
+
+/// Where the values of a column come from.
+struct ColumnLineage {
+  /// The input columns from which a filter has computed this one. Unless it is the result of an
+  /// expression, the first is its source: the column of which it is a statistic or a conversion.
+  std::vector<ColumnId> operand_ids;
+  /// The filter has averaged or summed the source.
+  bool is_average = false;
+  /// The filter can give a value to a cell in which all its input is missing.
+  bool fills_missing_cells = false;
+
+  // A column inherits the following from its source.
+
+  /// The stored variable at the start of the lineage, or null for the result of an expression.
+  const DatasetVariable* stored_origin = nullptr;
+  /// 0 for the query's dataset, and from 1 on for the other datasets that the query reads.
+  std::size_t input_index = 0;
+  /// A filter has counted valid values.
+  bool has_computed_count = false;
+  /// A filter has computed a trend, so "year" in the units is that of the dataset's calendar.
+  bool has_calendar_year = false;
+  /// Equal in a column and its coverage column.
+  std::optional<std::size_t> coverage_key;
+};
+
 struct StreamVariable {
   std::string name;
   /// The type of this variable's column in every buffer of the stream.
@@ -41,6 +76,11 @@ struct StreamVariable {
   std::int64_t stored_time_offset = 0;
   /// Decides which values equal a threshold; see filters/common/packed_thresholds.h.
   std::vector<PackedOrigin> packed_origins;
+  VariableKind kind = VariableKind::quantity;
+  VariableScale scale = VariableScale::unknown;
+  ColumnId id = ColumnId::unassigned;
+  ColumnRole role = ColumnRole::value;
+  ColumnLineage lineage;
 };
 
 /// The largest storage unit that begins at an index. The planner splits work at these boundaries.
@@ -60,6 +100,9 @@ struct Schema {
   /// segment on. They fix the order of sums over time. If null, all steps are in one segment.
   std::shared_ptr<const std::vector<double>> segment_end_times;
 };
+
+/// Describes a variable as it enters `decode`.
+[[nodiscard]] StreamVariable describe_stored_variable(const DatasetVariable& stored);
 
 /// Returns the index of variable `name`, or of the only variable that differs from it in letter
 /// case. The error lists the valid names.

@@ -220,14 +220,12 @@ def test_temperature_less_a_bias_without_units_keeps_its_offset(cluster):
     assert_correct_or_refused(cluster, variables, filters, 24.85)
 
 
-@pytest.mark.xfail(reason="VY5: a known difference decides the kind", raises=AssertionError)
 def test_temperature_without_units_beside_a_bias_keeps_its_offset(cluster):
     variables = {"t": (300.0, {}), "bias": (0.5, KELVIN), "cooling": (0.5, {})}
     filters = [make_derive("x", "t - cooling + bias", units="K"), TO_CELSIUS]
     assert_correct_or_refused(cluster, variables, filters, 26.85)
 
 
-@pytest.mark.xfail(reason="VZ1: later filters are checked together", raises=InvalidQueryError)
 def test_separate_masks_need_no_variables(cluster):
     dataset = ingest_fields(cluster, {"sst": (300.0, KELVIN), "cloud": (0.1, {})})
     masks = [{"name": "mask", "keep": keep} for keep in ("sst > 20", "cloud < 0.5")]

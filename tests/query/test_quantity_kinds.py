@@ -38,7 +38,6 @@ def test_temperature_less_term_of_unknown_kind_needs_parameter(cluster, dataset,
         ("max(sst, 271.35) - normal", 1, "difference"),
         ("where(wind > 9, 271, sst) - normal", 1, "difference"),
         ("max(sst, 271.35)", 26.85, "on_scale"),
-        ("295 + wind", 26.85, "on_scale"),
     ],
 )
 def test_kind_of_expression_decides_offset(cluster, dataset, expression, expected, kind):
@@ -107,18 +106,20 @@ def test_equal_datasets_have_no_bias_if_only_the_bias_is_an_output(cluster, unit
     np.testing.assert_array_equal(result["bias"], 0)
 
 
-def test_conversion_beside_an_output_includes_both_operands_or_is_refused(cluster):
+def test_conversion_beside_an_output_does_not_omit_one_operand(cluster):
     height = (1.0, {"units": "m"})
     observed = ingest_fields(cluster, {"wave": height, "ssh": height})
     model = ingest_fields(cluster, {"ssh": height, "zos": height})
 
-    def compute_bias(name):
-        filters = [TO_CELSIUS | {"units": "cm"}, make_derive("bias", f"ssh - {model}:{name}")]
+    def compute_bias(name, **parameters):
+        conversion = TO_CELSIUS | {"units": "cm"} | parameters
+        filters = [conversion, make_derive("bias", f"ssh - {model}:{name}")]
         return run_chain(cluster, observed, *filters, variables=["wave", "bias"])["bias"]
 
-    np.testing.assert_array_equal(compute_bias("ssh"), 0)
-    with pytest.raises(InvalidQueryError, match="but not 'ssh'"):
-        compute_bias("zos")
+    for name in ("ssh", "zos"):
+        with pytest.raises(InvalidQueryError, match="but not 'ssh'"):
+            compute_bias(name)
+        np.testing.assert_array_equal(compute_bias(name, variables=["ssh", f"{model}:{name}"]), 0)
 
 
 def test_conversion_without_outputs_applies_to_operands(cluster, dataset):
@@ -132,7 +133,8 @@ def test_conversion_without_outputs_applies_to_operands(cluster, dataset):
 @pytest.mark.parametrize(
     ("name", "expression"),
     [
-        ("sst_bias_adj", "sst - wind / 10"),
+        ("warming", "295 + wind"),
+        ("anomaly", "sst - 290"),
         ("excess", "max(sst - 290, 0)"),
         ("heating", "max(310 - sst, 0)"),
         ("doubled", "2 * sst"),
@@ -148,7 +150,7 @@ def test_derivation_of_unclear_kind_needs_parameter(cluster, dataset, name, expr
     ("name", "expression", "units", "target_units", "expected"),
     [
         ("skin", "sst - 0.17", "K", "degC", 26.68),
-        ("anomaly", "sst - 290", "K", "degC", 10),
+        ("sst_bias_adj", "sst - wind / 10", "K", "degC", 26.35),
         ("celsius", "sst - 273.15", "degC", "K", 300),
         ("fahrenheit", "(sst - 273.15) * 1.8 + 32", "degF", "K", 300),
         ("average", "(sst + normal) / 2", "K", "degC", 26.35),
@@ -215,8 +217,9 @@ def test_degree_days_of_operand_without_units_need_parameter(cluster, dtype):
         with pytest.raises(InvalidQueryError, match="set 'difference'"):
             convert_derivation(expression, "degF")
         np.testing.assert_allclose(convert_derivation(expression, "degF", difference=True), 20)
-    np.testing.assert_allclose(convert_derivation("(t - 32) / 1.8", "degC"), 303.15)
-    np.testing.assert_allclose(convert_derivation("t / 10", "degC"), 281.75)
+    with pytest.raises(InvalidQueryError, match="set 'difference'"):
+        convert_derivation("t / 10", "degC")
+    np.testing.assert_allclose(convert_derivation("t / 10", "degC", difference=False), 281.75)
 
 
 @pytest.mark.parametrize("attributes", [{}, KELVIN], ids=str)

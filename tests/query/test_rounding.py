@@ -240,6 +240,5 @@ def test_packed_variables_stay_equal_after_conversion(cluster):
     np.testing.assert_array_equal(run_chain(cluster, dataset, *filters, variables=["x"])["x"], 1)
 
 
-@pytest.mark.xfail(reason="VR6: a remainder is no packed value", raises=AssertionError, strict=True)
 def test_fractional_remainder_equals_decimal(cluster, packed_dataset):
     assert count_kept_cells(cluster, packed_dataset, "ice % 0.1 == 0.05") == 10

@@ -1,8 +1,12 @@
 #include "filters/common/packed_thresholds.h"
 
 #include <algorithm>
+#include <array>
+#include <charconv>
 #include <cmath>
 #include <limits>
+#include <optional>
+#include <set>
 
 namespace nearcut {
 namespace {
@@ -37,12 +41,50 @@ bool is_shortest_decimal(double number, double width, double tolerance) {
 
 bool is_packed(const Packing& packing) { return packing.scale != 1 || packing.offset != 0; }
 
+bool has_float32_values(const DatasetVariable& variable) {
+  return variable.stored_type == DataType::float32 &&
+         !std::ranges::all_of(variable.packings, is_packed);
+}
+
+/// Returns the float32 number whose shortest decimal is `number`, within `tolerance`.
+std::optional<double> find_float32_value(double number, double tolerance) {
+  using Limits = std::numeric_limits<float>;
+  if (!ValueRange{Limits::min(), Limits::max()}.contains(std::abs(number))) {
+    return std::nullopt;
+  }
+  const auto value = static_cast<float>(number);
+  std::array<char, 32> text{};
+  const char* end =
+      std::to_chars(text.data(), text.data() + text.size(), value, std::chars_format::scientific)
+          .ptr;
+  double decimal = 0;
+  std::from_chars(text.data(), end, decimal);
+  return std::abs(decimal - number) <= tolerance ? std::optional<double>(value) : std::nullopt;
+}
+
+/// Extends `range` to the value of `origin` for `decoded`.
+void include_value(const PackedOrigin& origin, double decoded, double tolerance,
+                   ValueRange& range) {
+  const double value = decoded * origin.scale + origin.offset;
+  const double margin = tolerance * std::abs(origin.scale);
+  range = {std::min(range.inclusive_min, value - margin),
+           std::max(range.inclusive_max, value + margin)};
+}
+
 }  // namespace
 
 ValueRange find_equal_values(std::span<const PackedOrigin> origins, double threshold) {
   ValueRange range{threshold, threshold};
   for (const PackedOrigin& origin : origins) {
     const double decoded_threshold = (threshold - origin.offset) / origin.scale;
+    if (has_float32_values(*origin.variable)) {
+      const double tolerance = kArithmeticTolerance * (std::abs(decoded_threshold) +
+                                                       std::abs(origin.offset / origin.scale));
+      if (const auto value = find_float32_value(decoded_threshold, tolerance);
+          value && *value * origin.scale + origin.offset != threshold) {
+        include_value(origin, *value, tolerance, range);
+      }
+    }
     for (const Packing& packing : origin.variable->packings) {
       const double stored = std::rint((decoded_threshold - packing.offset) / packing.scale);
       const double decoded = stored * packing.scale + packing.offset;
@@ -56,10 +98,7 @@ ValueRange find_equal_values(std::span<const PackedOrigin> origins, double thres
       if (is_packed(packing) && identifies_value &&
           std::abs(decoded - decoded_threshold) <= error &&
           is_shortest_decimal(decoded_threshold, 2 * error, tolerance)) {
-        const double value = decoded * origin.scale + origin.offset;
-        const double margin = tolerance * std::abs(origin.scale);
-        range = {std::min(range.inclusive_min, value - margin),
-                 std::max(range.inclusive_max, value + margin)};
+        include_value(origin, decoded, tolerance, range);
       }
     }
   }
@@ -69,6 +108,11 @@ ValueRange find_equal_values(std::span<const PackedOrigin> origins, double thres
 PackingErrorBound get_packing_error_bound(std::span<const PackedOrigin> origins) {
   PackingErrorBound bound;
   for (const PackedOrigin& origin : origins) {
+    if (has_float32_values(*origin.variable)) {
+      const double relative = 4 * kArithmeticTolerance + std::numeric_limits<float>::epsilon() / 2;
+      bound = {std::max(bound.absolute, 2 * relative * std::abs(origin.offset)),
+               std::max(bound.relative, relative)};
+    }
     for (const Packing& packing : origin.variable->packings) {
       if (!is_packed(packing)) {
         continue;
@@ -83,6 +127,29 @@ PackingErrorBound get_packing_error_bound(std::span<const PackedOrigin> origins)
     }
   }
   return bound;
+}
+
+bool has_packed_origin(std::span<const PackedOrigin> origins) {
+  return std::ranges::any_of(origins, [](const PackedOrigin& origin) {
+    return std::ranges::any_of(origin.variable->packings, is_packed);
+  });
+}
+
+std::vector<double> list_origin_parameters(std::span<const PackedOrigin> origins) {
+  std::vector<double> parameters;
+  for (const PackedOrigin& origin : origins) {
+    std::set<std::array<double, 2>> packings;
+    for (const Packing& packing : origin.variable->packings) {
+      packings.insert({packing.scale, packing.offset});
+    }
+    parameters.insert(parameters.end(),
+                      {origin.scale, origin.offset, has_float32_values(*origin.variable) ? 1.0 : 0,
+                       static_cast<double>(packings.size())});
+    for (const auto& packing : packings) {
+      parameters.insert(parameters.end(), packing.begin(), packing.end());
+    }
+  }
+  return parameters;
 }
 
 double round_to_shortest_decimal(double number, double width) {

@@ -1,16 +1,32 @@
 #include "filters/common/variables.h"
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <limits>
 #include <set>
-
-#include "filters/common/quantity.h"
 
 namespace nearcut {
 
 std::string get_text_attribute(const StreamVariable& variable, std::string_view name) {
   return get_attribute<std::string>(variable.attributes, name);
+}
+
+bool has_cell_method(const StreamVariable& variable, const std::string& method) {
+  return get_text_attribute(variable, "cell_methods").find(": " + method) != std::string::npos;
+}
+
+void set_variable_scale(StreamVariable& variable, VariableScale scale) {
+  // Indexed by VariableScale.
+  constexpr std::array kUnitsMetadata = {"temperature: on_scale", "temperature: difference",
+                                         "temperature: unknown"};
+  variable.scale = scale;
+  const std::string units = get_text_attribute(variable, "units");
+  if (scale != VariableScale::unknown || (!units.empty() && find_temperature_origin(units))) {
+    variable.attributes["units_metadata"] = kUnitsMetadata[static_cast<std::size_t>(scale)];
+  } else {
+    variable.attributes.erase("units_metadata");
+  }
 }
 
 Result<std::vector<std::size_t>> select_variables(const Schema& schema,
@@ -80,10 +96,21 @@ StreamVariable make_computed_variable(const StreamVariable& source) {
       .output_type = is_integer_variable(source) ? DataType::float32 : source.output_type,
       .is_output = source.is_output,
       .attributes = source.attributes,
-      .packed_origins = source.packed_origins};
+      .packed_origins = source.packed_origins,
+      .kind = source.kind,
+      .scale = source.scale,
+      .lineage = source.lineage};
+  variable.lineage.operand_ids = {source.id};
+  variable.lineage.is_average = variable.lineage.fills_missing_cells = false;
   for (const char* name : {"actual_range", "flag_masks", "flag_meanings", "flag_values"}) {
     variable.attributes.erase(name);
   }
+  return variable;
+}
+
+StreamVariable make_averaged_variable(const StreamVariable& source) {
+  StreamVariable variable = make_computed_variable(source);
+  variable.lineage.is_average = true;
   return variable;
 }
 
@@ -92,23 +119,26 @@ StreamVariable make_related_variable(const StreamVariable& source, std::string_v
   StreamVariable variable = make_computed_variable(source);
   variable.name = fmt::format("{}_{}", source.name, suffix);
   variable.packed_origins.clear();
+  variable.kind = VariableKind::quantity;
+  variable.scale = VariableScale::unknown;
   variable.attributes = {{"long_name", fmt::format("{} of {}", title, source.name)}};
-  if (units.empty()) {
-    units = get_text_attribute(source, "units");
-    set_scale_kind(variable, infer_scale_kind(source));
-    // A percentile of sums is still a sum, which find_variable_conversion() must see.
-    if (has_cell_method(source, "sum")) {
-      variable.attributes["cell_methods"] = get_text_attribute(source, "cell_methods");
-    }
-  }
   if (!units.empty()) {
     variable.attributes["units"] = std::move(units);
+    return variable;
+  }
+  if (units = get_text_attribute(source, "units"); !units.empty()) {
+    variable.attributes["units"] = std::move(units);
+  }
+  set_variable_scale(variable, source.scale);
+  // A percentile of sums is still a sum, which find_variable_conversion() must see.
+  if (has_cell_method(source, "sum")) {
+    variable.attributes["cell_methods"] = get_text_attribute(source, "cell_methods");
   }
   return variable;
 }
 
 StreamVariable make_difference_variable(StreamVariable variable) {
-  set_scale_kind(variable, ScaleKind::difference);
+  set_variable_scale(variable, VariableScale::difference);
   return variable;
 }
 
@@ -125,20 +155,23 @@ Result<UnitConversion> find_variable_conversion(const StreamVariable& variable,
       find_temperature_origin(units) == find_temperature_origin(target_units)) {
     return conversion;
   }
-  const ScaleKind kind = infer_scale_kind(variable);
-  if (is_difference.value_or(kind == ScaleKind::difference)) {
+  if (is_difference.value_or(variable.scale == VariableScale::difference)) {
     conversion.offset = 0;
   } else if (has_cell_method(variable, "sum")) {
     return make_error(ErrorCode::invalid_argument,
                       "the conversion from '{}' to '{}' has an offset, so it must precede the sum",
                       units, target_units);
-  } else if (!is_difference && kind == ScaleKind::ambiguous && conversion.offset != 0) {
+  } else if (!is_difference && variable.scale == VariableScale::unknown && conversion.offset != 0) {
     return make_error(
         ErrorCode::invalid_argument,
         "its metadata does not tell whether it is a temperature or a difference, to which "
         "the offset from '{}' to '{}' does not apply; set 'difference' to true or false in "
-        "'convert_units'",
-        units, target_units);
+        "'convert_units'{}",
+        units, target_units,
+        variable.lineage.stored_origin == nullptr
+            ? ""
+            : fmt::format(", or ingest with --scale {}=absolute or difference",
+                          variable.lineage.stored_origin->name));
   }
   return conversion;
 }

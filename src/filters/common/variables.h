@@ -21,6 +21,11 @@ namespace nearcut {
 /// Returns an empty string if the attribute is absent or numeric.
 [[nodiscard]] std::string get_text_attribute(const StreamVariable& variable, std::string_view name);
 
+[[nodiscard]] bool has_cell_method(const StreamVariable& variable, const std::string& method);
+
+/// Sets the scale, and states it in the attribute units_metadata.
+void set_variable_scale(StreamVariable& variable, VariableScale scale);
+
 /// Returns the indices of the variables `names`, ascending and distinct. Without names, returns the
 /// floating-point outputs, or all outputs if none is floating-point.
 [[nodiscard]] Result<std::vector<std::size_t>> select_variables(const Schema& schema,
@@ -49,6 +54,9 @@ struct VariablePair {
 /// that describe particular values, such as flag_masks and actual_range.
 [[nodiscard]] StreamVariable make_computed_variable(const StreamVariable& source);
 
+/// Like make_computed_variable(), for means of values of `source`.
+[[nodiscard]] StreamVariable make_averaged_variable(const StreamVariable& source);
+
 /// Describes `<source>_<suffix>`, floating-point values of another quantity than `source`. `title`
 /// is a phrase such as "linear trend". The default units are those of `source`.
 [[nodiscard]] StreamVariable make_related_variable(const StreamVariable& source,
@@ -59,7 +67,7 @@ struct VariablePair {
 [[nodiscard]] StreamVariable make_difference_variable(StreamVariable variable);
 
 /// Returns the conversion of `variable` from `units`. It has no offset if the variable is a
-/// difference, which its attributes decide unless `is_difference` does.
+/// difference, which its scale decides unless `is_difference` does.
 [[nodiscard]] Result<UnitConversion> find_variable_conversion(const StreamVariable& variable,
                                                               const std::string& units,
                                                               const std::string& target_units,

@@ -189,6 +189,26 @@ std::optional<ValueRange> find_threshold_values(std::span<const ExpressionProgra
   return range.inclusive_min < range.inclusive_max ? std::optional(range) : std::nullopt;
 }
 
+/// If one of two real `operands` is a constant and the other a remainder of packed values, lets the
+/// remainder equal that constant where the dividend does, apart from multiples of the divisor.
+void set_compared_remainder(std::span<ExpressionProgram> operands) {
+  const std::size_t constant_index = find_constant(operands[0]) == nullptr ? 1 : 0;
+  Instruction& last = operands[1 - constant_index].instructions.back();
+  if (last.opcode == Opcode::modulo && last.has_packed_operands()) {
+    const ExpressionProgram remainder = build_conversion(operands[constant_index], real);
+    last.constant_bits = find_constant(remainder)->constant_bits;
+  }
+}
+
+/// Returns whether a comparison of two variables needs no rounding, because neither is packed and
+/// no decimal number has different values in them.
+bool are_rounded_alike(const std::vector<PackedOrigin>& left,
+                       const std::vector<PackedOrigin>& right) {
+  return !has_packed_origin(left) && !has_packed_origin(right) &&
+         (left.empty() || right.empty() ||
+          list_origin_parameters(left) == list_origin_parameters(right));
+}
+
 /// Like build_operation(), but packed values that equal a threshold of `opcode` count as it.
 ExpressionProgram build_packed_operation(Opcode opcode, ExpressionType type,
                                          std::vector<ExpressionProgram> operands,
@@ -197,6 +217,7 @@ ExpressionProgram build_packed_operation(Opcode opcode, ExpressionType type,
     return build_operation(opcode, type, std::move(operands));
   }
   if (is_comparison(opcode) && std::ranges::any_of(operands, find_constant)) {
+    set_compared_remainder(operands);
     const auto equal_values = find_threshold_values(operands, schema);
     return equal_values ? build_threshold_test(opcode, std::move(operands), *equal_values)
                         : build_operation(opcode, type, std::move(operands));
@@ -204,8 +225,11 @@ ExpressionProgram build_packed_operation(Opcode opcode, ExpressionType type,
   std::array<std::vector<PackedOrigin>, 2> origins;
   for (std::size_t index = 0; index < count_rounded_operands(opcode); ++index) {
     origins[index] = infer_packed_origins(operands[index], schema);
-    if (get_packing_error_bound(origins[index]).relative == 0) {
-      origins[index].clear();
+  }
+  const bool is_exact = is_comparison(opcode) && are_rounded_alike(origins[0], origins[1]);
+  for (std::vector<PackedOrigin>& operand_origins : origins) {
+    if (is_exact || get_packing_error_bound(operand_origins).relative == 0) {
+      operand_origins.clear();
     }
   }
   ExpressionProgram program = build_operation(opcode, type, std::move(operands));

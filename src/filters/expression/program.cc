@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "filters/common/packed_thresholds.h"
+
 namespace nearcut {
 namespace {
 
@@ -81,6 +83,19 @@ double ExpressionProgram::estimate_nanoseconds_per_cell() const {
                                                     instructions, opcode, &Instruction::opcode));
   }
   return nanoseconds;
+}
+
+void ExpressionProgram::write_normal_form(NormalForm& form) const {
+  for (const Instruction& instruction : instructions) {
+    const auto& [opcode, type, variable_index, column_type, constant_bits, bit_mask, range,
+                 operand_origins] = instruction;
+    form.add_values("instruction", opcode, type, variable_index, column_type, constant_bits,
+                    bit_mask, range.inclusive_min, range.inclusive_max);
+    if (instruction.has_packed_operands()) {
+      form.add_list("left_origins", list_origin_parameters(operand_origins[0]));
+      form.add_list("right_origins", list_origin_parameters(operand_origins[1]));
+    }
+  }
 }
 
 std::optional<ValueRange> ExpressionProgram::get_implied_range(std::size_t variable_index) const {

@@ -8,6 +8,7 @@
 
 #include "filters/common/columns.h"
 #include "filters/expression/operations.h"
+#include "filters/normal_form.h"
 #include "stream/schema.h"
 
 namespace nearcut {
@@ -19,7 +20,8 @@ struct Instruction {
   /// For load_variable, test_range, test_bits and test_missing.
   std::size_t variable_index = 0;
   DataType column_type = DataType::float64;
-  /// The argument of fill_slot() for load_constant; the expected bits for test_bits.
+  /// The argument of fill_slot() for load_constant; the expected bits for test_bits; for a real
+  /// modulo, the remainder with which its result is compared.
   std::int64_t constant_bits = 0;
   /// For test_bits.
   std::int64_t bit_mask = 0;
@@ -47,6 +49,8 @@ struct ExpressionProgram {
   [[nodiscard]] std::size_t count_numeric_instructions() const;
 
   [[nodiscard]] double estimate_nanoseconds_per_cell() const;
+
+  void write_normal_form(NormalForm& form) const;
 
   /// Returns a range that holds the variable's value in every cell where the program is true, or
   /// nullopt if it can be true where the variable is missing.

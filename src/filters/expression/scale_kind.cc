@@ -64,15 +64,14 @@ bool may_be_temperature(const StreamVariable& variable) {
 
 /// Returns the Term::shift of `variable`, unless its metadata allow both 0 and 1.
 std::optional<double> find_variable_shift(const StreamVariable& variable) {
-  const ScaleKind kind = infer_scale_kind(variable);
-  if (!may_be_temperature(variable) || kind == ScaleKind::difference) {
+  if (!may_be_temperature(variable) || variable.scale == VariableScale::difference) {
     return 0;
   }
   if (has_temperature_units(variable) && has_cell_method(variable, "sum")) {
     return kNan;
   }
   const bool is_known =
-      kind == ScaleKind::on_scale && !is_scale_kind_assumed(variable) &&
+      variable.scale == VariableScale::absolute &&
       (has_temperature_units(variable) || variable.attributes.contains("units_metadata"));
   return is_known ? std::optional(1.0) : std::nullopt;
 }
@@ -81,13 +80,17 @@ struct ScaleChange {
   double scale = 1;
   /// The constants that a formula for this change may subtract.
   std::vector<double> zero_points;
+  /// A smaller constant that is subtracted from a temperature is a correction.
+  double min_threshold = 0;
 };
 
 ScaleChange find_scale_change(const std::string& result_units, const std::string& operand_units) {
   const UnitConversion conversion =
       find_unit_conversion(result_units, operand_units).value_or(UnitConversion());
+  // No temperature is within a few kelvins of absolute zero, but any number of degrees may be one.
+  const double min_threshold = are_units_equal(operand_units, "K") ? 4 : 0;
   if (conversion.scale == 1) {
-    return {1, {conversion.offset}};
+    return {1, {conversion.offset}, min_threshold};
   }
   // A formula for degF subtracts before or after scaling, and may pass through degC or K.
   constexpr double kFreezingPointKelvins = 273.15;
@@ -95,13 +98,13 @@ ScaleChange find_scale_change(const std::string& result_units, const std::string
       find_unit_conversion("degC", operand_units).value_or(UnitConversion()).offset;
   return {conversion.scale,
           {conversion.offset, conversion.offset / conversion.scale, freezing_point,
-           kFreezingPointKelvins}};
+           kFreezingPointKelvins},
+          min_threshold};
 }
 
 /// Returns the possible conversions from `result_units` to the units of the first temperature
 /// operand. Absent units may be those of any temperature scale.
-std::vector<ScaleChange> list_scale_changes(const Schema& schema,
-                                            std::span<const std::optional<double>> shifts,
+std::vector<ScaleChange> list_scale_changes(const Schema& schema, std::span<const double> shifts,
                                             const std::string& result_units) {
   std::string operand_units;
   for (std::size_t index = 0; index < shifts.size() && operand_units.empty(); ++index) {
@@ -122,34 +125,34 @@ std::vector<ScaleChange> list_scale_changes(const Schema& schema,
 }
 
 /// Returns whether the operation subtracts from a temperature a constant that may be one, as in
-/// degree days. A small constant is a correction, and `zero_points` change the scale.
+/// degree days.
 bool subtracts_threshold(Opcode opcode, const Term& left, const Term& right,
-                         std::span<const double> zero_points) {
-  constexpr double kMinThreshold = 4;
-  constexpr double kZeroPointTolerance = 0.2;
+                         const ScaleChange& change) {
+  // Allows 273 for 273.15.
+  constexpr double kRelativeZeroPointTolerance = 1e-3;
   if ((opcode != Opcode::subtract && opcode != Opcode::add) || left.shift + right.shift == 0) {
     return false;
   }
   const double constant = (left.is_constant ? left : right).constant;
   const double threshold = opcode == Opcode::add ? -constant : constant;
-  return threshold >= kMinThreshold && std::ranges::all_of(zero_points, [&](double zero_point) {
-           return std::abs(threshold - zero_point) > kZeroPointTolerance;
+  return threshold > change.min_threshold &&
+         std::ranges::all_of(change.zero_points, [&](double zero_point) {
+           return std::abs(threshold - zero_point) > kRelativeZeroPointTolerance * threshold;
          });
 }
 
-/// `shifts` has the result of find_variable_shift() for each variable of `program`. Unless
-/// `zero_points` is empty, the subtraction of a threshold has the shift NaN.
-double compute_shift(const ExpressionProgram& program,
-                     std::span<const std::optional<double>> shifts, double default_shift,
-                     std::span<const double> zero_points = {}) {
+/// `shifts` has the Term::shift of each variable of `program`. With `change`, the subtraction of a
+/// threshold has the shift NaN.
+double compute_shift(const ExpressionProgram& program, std::span<const double> shifts,
+                     const ScaleChange* change = nullptr) {
   std::vector<Term> stack;
   for (const Instruction& instruction : program.instructions) {
     const std::size_t first = stack.size() - get_operand_count(instruction.opcode);
     Term term;
     if (first < stack.size()) {
       term = combine_terms(instruction.opcode, std::span(stack).subspan(first));
-      if (!zero_points.empty() &&
-          subtracts_threshold(instruction.opcode, stack[first], stack.back(), zero_points)) {
+      if (change != nullptr &&
+          subtracts_threshold(instruction.opcode, stack[first], stack.back(), *change)) {
         term.shift = kNan;
       }
     } else if (instruction.opcode == Opcode::load_constant) {
@@ -158,7 +161,7 @@ double compute_shift(const ExpressionProgram& program,
                           : static_cast<double>(instruction.constant_bits);
       term.is_constant = true;
     } else if (instruction.opcode == Opcode::load_variable) {
-      term.shift = shifts[instruction.variable_index].value_or(default_shift);
+      term.shift = shifts[instruction.variable_index];
     }
     stack.resize(first);
     stack.push_back(term);
@@ -166,71 +169,55 @@ double compute_shift(const ExpressionProgram& program,
   return stack.back().shift;
 }
 
-/// Returns whether `program` subtracts a threshold from its operands without units, or is not
-/// linear in them.
-bool may_compute_degree_days(const ExpressionProgram& program, const Schema& schema,
-                             const std::string& result_units) {
-  std::vector<std::optional<double>> shifts(schema.variables.size());
-  for (const std::size_t index : program.list_variable_indices()) {
-    const StreamVariable& variable = schema.variables[index];
-    if (get_text_attribute(variable, "units").empty() && !is_categorical_variable(variable)) {
-      shifts[index] = 1;
-    }
-  }
-  return std::ranges::all_of(
+bool is_absolute_temperature(const ExpressionProgram& program, const Schema& schema,
+                             std::span<const double> shifts, const std::string& result_units) {
+  return std::ranges::any_of(
       list_scale_changes(schema, shifts, result_units), [&](const ScaleChange& change) {
-        return std::isnan(compute_shift(program, shifts, 0, change.zero_points));
+        // Covers rounded weights and the slope of a calibration, but distinguishes 1/2 from 5/9.
+        const double tolerance = change.scale == 1 ? 0.1 : 0.09;
+        return std::abs(compute_shift(program, shifts, &change) * change.scale - 1) < tolerance;
       });
 }
 
 }  // namespace
 
-std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& program,
-                                                 const Schema& schema,
-                                                 const std::string& result_units) {
-  std::vector<std::optional<double>> shifts(schema.variables.size());
+VariableScale infer_result_scale(const ExpressionProgram& program, const Schema& schema,
+                                 const std::string& result_units) {
+  constexpr std::size_t kMaxUnknownOperandCount = 6;
+  std::vector<double> shifts(schema.variables.size());
+  std::vector<std::size_t> unknown_indices;
   bool may_have_temperature = false;
-  bool has_temperature = false;
-  bool has_known_kind = false;
-  for (const Instruction& instruction : program.instructions) {
-    if (instruction.opcode != Opcode::load_variable || shifts[instruction.variable_index]) {
-      continue;
-    }
-    const StreamVariable& variable = schema.variables[instruction.variable_index];
-    const auto shift = shifts[instruction.variable_index] = find_variable_shift(variable);
-    if (may_be_temperature(variable)) {
-      may_have_temperature = true;
-      has_known_kind |= shift.has_value();
-      has_temperature |= shift || infer_scale_kind(variable) == ScaleKind::ambiguous;
+  for (const std::size_t index : program.list_variable_indices()) {
+    may_have_temperature |= may_be_temperature(schema.variables[index]);
+    if (const std::optional<double> shift = find_variable_shift(schema.variables[index])) {
+      shifts[index] = *shift;
+    } else {
+      unknown_indices.push_back(index);
     }
   }
-  // The variables of unknown kind are read as temperatures, and then as differences.
-  const double first_shift = compute_shift(program, shifts, 1);
-  const double second_shift = has_temperature ? compute_shift(program, shifts, 0) : first_shift;
-  const auto allows_shift = [&](double shift) {
-    return std::abs(first_shift - shift) < 1e-9 || std::abs(second_shift - shift) < 1e-9;
-  };
-  if (may_have_temperature && allows_shift(0)) {
-    // `x * 1.8 + 32` is as ambiguous as `x`, and so is `x - y` if neither kind is known.
-    const bool inherits_ambiguity = !has_known_kind || std::abs(first_shift) >= 1e-9;
-    return allows_shift(1) || inherits_ambiguity ? ScaleKind::ambiguous : ScaleKind::difference;
+  if (!may_have_temperature || unknown_indices.size() > kMaxUnknownOperandCount) {
+    return VariableScale::unknown;
   }
-  if (!has_temperature) {
-    return may_compute_degree_days(program, schema, result_units)
-               ? std::optional(ScaleKind::ambiguous)
-               : std::nullopt;
-  }
-  for (const ScaleChange& change : list_scale_changes(schema, shifts, result_units)) {
-    // Covers rounded weights and the slope of a calibration, but distinguishes 1/2 from 5/9.
-    const double shift_tolerance = change.scale == 1 ? 0.1 : 0.09;
-    for (const double default_shift : {1.0, 0.0}) {
-      const double shift = compute_shift(program, shifts, default_shift, change.zero_points);
-      if (std::abs(shift * change.scale - 1) < shift_tolerance) {
-        return ScaleKind::on_scale;
-      }
+  // Each operand of unknown scale is read as a difference and as a temperature, in all
+  // combinations.
+  const std::size_t reading_count = std::size_t{1} << unknown_indices.size();
+  std::size_t difference_count = 0;
+  bool may_be_absolute = false;
+  for (std::size_t reading = 0; reading < reading_count; ++reading) {
+    for (std::size_t bit = 0; bit < unknown_indices.size(); ++bit) {
+      shifts[unknown_indices[bit]] = static_cast<double>(reading >> bit & 1);
+    }
+    if (std::abs(compute_shift(program, shifts)) < 1e-9) {
+      ++difference_count;
+    } else if (difference_count == 0 && !may_be_absolute) {
+      may_be_absolute = is_absolute_temperature(program, schema, shifts, result_units);
     }
   }
-  return ScaleKind::ambiguous;
+  if (difference_count == reading_count) {
+    return VariableScale::difference;
+  }
+  return difference_count == 0 && may_be_absolute ? VariableScale::absolute
+                                                  : VariableScale::unknown;
 }
 
 }  // namespace nearcut

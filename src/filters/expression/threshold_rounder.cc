@@ -65,10 +65,9 @@ void ThresholdRounder::round_operands(std::size_t instruction_index, OperandSlot
     if (!is_near || !(is_comparison(opcode)
                           ? are_operands_equal(instruction, left, right, max_error)
                           : equals_threshold(instruction.operand_origins[0], left, threshold))) {
-      // The remainder of an integer is exact, also between the multiples of the divisor.
-      if (opcode == Opcode::modulo && std::abs(left - std::rint(left)) <= max_error &&
-          equals_threshold(instruction.operand_origins[0], left, std::rint(left))) {
-        left_slot[cell] = std::bit_cast<std::uint64_t>(std::rint(left));
+      if (opcode == Opcode::modulo) {
+        left_slot[cell] =
+            std::bit_cast<std::uint64_t>(round_dividend(instruction, left, right, max_error));
       }
       continue;
     }
@@ -80,6 +79,21 @@ void ThresholdRounder::round_operands(std::size_t instruction_index, OperandSlot
       right_slot[cell] = std::bit_cast<std::uint64_t>(sign);
     }
   }
+}
+
+double ThresholdRounder::round_dividend(const Instruction& instruction, double dividend,
+                                        double divisor, double max_error) {
+  const auto equals_dividend = [&](double value) {
+    return std::abs(dividend - value) <= max_error &&
+           equals_threshold(instruction.operand_origins[0], dividend, value);
+  };
+  if (const auto remainder = std::bit_cast<double>(instruction.constant_bits);
+      remainder / divisor > 0 && remainder / divisor < 1 &&
+      equals_dividend(std::rint((dividend - remainder) / divisor) * divisor + remainder)) {
+    return remainder;
+  }
+  // The remainder of an integer is exact, also between the multiples of the divisor.
+  return equals_dividend(std::rint(dividend)) ? std::rint(dividend) : dividend;
 }
 
 bool ThresholdRounder::equals_threshold(const Origins& origins, double value, double threshold) {
@@ -94,7 +108,7 @@ bool ThresholdRounder::equals_threshold(const Origins& origins, double value, do
     entry->second = find_equal_values(origins, threshold);
   }
   const ValueRange range = entry->second;
-  return range.inclusive_min < range.inclusive_max && range.contains(value);
+  return value == threshold || (range.inclusive_min < range.inclusive_max && range.contains(value));
 }
 
 bool ThresholdRounder::are_operands_equal(const Instruction& instruction, double left, double right,

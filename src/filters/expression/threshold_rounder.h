@@ -25,6 +25,10 @@ class ThresholdRounder {
  private:
   using Origins = std::vector<PackedOrigin>;
 
+  /// Returns a dividend that gives the exact remainder, if that is the one which the program tests
+  /// for, or that of an integer.
+  [[nodiscard]] double round_dividend(const Instruction& instruction, double dividend,
+                                      double divisor, double max_error);
   [[nodiscard]] bool equals_threshold(const Origins& origins, double value, double threshold);
   [[nodiscard]] bool are_operands_equal(const Instruction& instruction, double left, double right,
                                         double max_error);

@@ -190,6 +190,7 @@ StreamVariable describe_gradient(const StreamVariable& source) {
   StreamVariable variable = make_computed_variable(source);
   variable.packed_origins.clear();
   variable.name += "_gradient";
+  variable.kind = VariableKind::quantity;
   variable.attributes = {
       {"long_name", fmt::format("magnitude of the horizontal gradient of {}", source.name)}};
   if (const std::string units = get_text_attribute(source, "units"); !units.empty()) {
@@ -198,13 +199,24 @@ StreamVariable describe_gradient(const StreamVariable& source) {
   return make_difference_variable(std::move(variable));
 }
 
-Result<std::unique_ptr<FilterPlan>> create_gradient_plan(const FilterArguments& arguments) {
-  const std::vector<std::string> names = read_variable_names(arguments.parameters);
-  const std::string outputs =
-      arguments.parameters.get_choice("outputs", {"gradient", "input", "both"})
-          .value_or("gradient");
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+struct GradientParameters {
+  std::vector<std::string> variable_names;
+  std::string outputs;
+};
 
+Result<std::vector<std::size_t>> bind_gradient(const GradientParameters& parameters,
+                                               Schema& schema) {
+  NEARCUT_ASSIGN_OR_RETURN(auto indices, select_variables(schema, parameters.variable_names));
+  for (const std::size_t index : indices) {
+    schema.variables.push_back(describe_gradient(schema.variables[index]));
+    schema.variables.back().is_output = parameters.outputs != "input";
+    schema.variables[index].is_output = parameters.outputs != "gradient";
+  }
+  return indices;
+}
+
+FilterPlanResult create_gradient_plan(const GradientParameters& parameters,
+                                      const FilterArguments& arguments) {
   Schema schema = arguments.input_schema;
   NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(schema.grid, "gradient"));
   if (schema.grid.lat->size() < 2 || schema.grid.lon->size() < 2) {
@@ -212,26 +224,31 @@ Result<std::unique_ptr<FilterPlan>> create_gradient_plan(const FilterArguments& 
                       "filter 'gradient' needs at least 2 x 2 cells, but its input has {} x {}",
                       schema.grid.lat->size(), schema.grid.lon->size());
   }
-  NEARCUT_ASSIGN_OR_RETURN(auto variable_indices, select_variables(schema, names));
-  for (const std::size_t index : variable_indices) {
-    StreamVariable gradient = describe_gradient(schema.variables[index]);
-    if (std::ranges::count(schema.variables, gradient.name, &StreamVariable::name) != 0) {
+  NEARCUT_ASSIGN_OR_RETURN(auto variable_indices, bind_gradient(parameters, schema));
+  const std::span gradients = std::span(schema.variables).last(variable_indices.size());
+  for (std::size_t index = 0; index < gradients.size(); ++index) {
+    if (std::ranges::count(schema.variables, gradients[index].name, &StreamVariable::name) > 1) {
       return make_error(ErrorCode::invalid_argument,
                         "filter 'gradient' would add a second variable named '{}'; copy '{}' to "
                         "another name with 'derive', and put that name in 'variables'",
-                        gradient.name, schema.variables[index].name);
+                        gradients[index].name, schema.variables[variable_indices[index]].name);
     }
-    schema.variables.push_back(std::move(gradient));
-    schema.variables.back().is_output = outputs != "input";
-    schema.variables[index].is_output = outputs != "gradient";
   }
+  arguments.normal_form.add_list("variables", variable_indices);
   return std::make_unique<GradientPlan>(std::move(schema), std::move(variable_indices));
+}
+
+LogicalFilter parse_gradient(JsonObjectReader& reader) {
+  const GradientParameters parameters{
+      read_variable_names(reader),
+      reader.get_choice("outputs", {"gradient", "input", "both"}).value_or("gradient")};
+  return make_logical_filter(
+      {.traits = {.combines_cells = true}, .referenced_names = parameters.variable_names},
+      parameters, create_gradient_plan, bind_gradient);
 }
 
 }  // namespace
 
-FilterDefinition define_gradient_filter() {
-  return {"gradient", create_gradient_plan, read_variable_names};
-}
+FilterDefinition define_gradient_filter() { return {"gradient", parse_gradient}; }
 
 }  // namespace nearcut

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <string>
+#include <optional>
 #include <string_view>
 
 #include "stream/schema.h"
@@ -11,20 +11,22 @@
 
 namespace nearcut {
 
-/// NetCDF and Zarr names cannot hold a slash.
-inline constexpr std::string_view kCoverageSuffix = "/coverage";
-
 /// Selected source cells can extend beyond the box. An axis that the integral reduces then has
 /// further cells for these parts, and this auxiliary coordinate, which is 0 in them and 1
-/// elsewhere.
+/// elsewhere. NetCDF and Zarr names cannot hold a slash.
 inline constexpr std::string_view kInBoxCoordinateName = "/in_box";
 
-[[nodiscard]] inline std::string get_coverage_name(const StreamVariable& variable) {
-  return variable.name + std::string(kCoverageSuffix);
-}
-
-[[nodiscard]] inline bool is_coverage_column(const StreamVariable& variable) {
-  return !variable.is_output && variable.name.ends_with(kCoverageSuffix);
+/// Returns the index of the coverage column of `variable`.
+[[nodiscard]] inline std::optional<std::size_t> find_coverage_column(
+    const Schema& schema, const StreamVariable& variable) {
+  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
+    const StreamVariable& column = schema.variables[index];
+    if (column.role == ColumnRole::coverage &&
+        column.lineage.coverage_key == variable.lineage.coverage_key) {
+      return index;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace nearcut

@@ -24,9 +24,10 @@ struct RegridParameters {
   std::optional<std::string> dataset_name;
   bool is_cropped = false;
   double min_valid_fraction = 0;
+  bool has_default_fraction = true;
 };
 
-Result<RegridParameters> read_parameters(JsonObjectReader& reader) {
+RegridParameters read_parameters(JsonObjectReader& reader) {
   RegridParameters parameters;
   const auto method = reader.get_choice("method", {"conservative", "bilinear", "nearest"});
   if (method == "bilinear") {
@@ -37,8 +38,9 @@ Result<RegridParameters> read_parameters(JsonObjectReader& reader) {
   parameters.resolution = reader.get_optional<double>("resolution");
   parameters.dataset_name = reader.get_optional<std::string>("grid");
   parameters.is_cropped = reader.get_optional<bool>("crop").value_or(false);
-  parameters.min_valid_fraction =
-      reader.get_optional<double>("min_valid_fraction").value_or(method == "bilinear" ? 1 : 0);
+  const auto min_valid_fraction = reader.get_optional<double>("min_valid_fraction");
+  parameters.min_valid_fraction = min_valid_fraction.value_or(method == "bilinear" ? 1 : 0);
+  parameters.has_default_fraction = !min_valid_fraction;
   if (parameters.resolution.has_value() == parameters.dataset_name.has_value()) {
     reader.record_error("exactly one of 'resolution' and 'grid' is required");
   }
@@ -46,7 +48,6 @@ Result<RegridParameters> read_parameters(JsonObjectReader& reader) {
     reader.record_error(fmt::format("min_valid_fraction={} must be between 0 and 1",
                                     parameters.min_valid_fraction));
   }
-  NEARCUT_RETURN_IF_ERROR(reader.check_members());
   return parameters;
 }
 
@@ -185,28 +186,62 @@ void allow_coordinate_noise(const Axis& source, const Axis& target, const AxisMa
   }
 }
 
-void add_coverage_columns(const Schema& input, Schema& output, RegridWeights& weights) {
+void add_coverage_columns(Schema& output, RegridWeights& weights) {
   weights.row_coverages = compute_coverages(*output.grid.lat, weights.mapping.lat);
   weights.column_coverages = compute_coverages(*output.grid.lon, weights.mapping.lon);
-  for (const StreamVariable& variable : input.variables) {
-    output.variables.push_back({.name = get_coverage_name(variable), .is_output = false});
+  const std::size_t variable_count = output.variables.size();
+  for (std::size_t index = 0; index < variable_count; ++index) {
+    output.variables[index].lineage.coverage_key = index;
+    output.variables.push_back({.name = "coverage of " + output.variables[index].name,
+                                .is_output = false,
+                                .role = ColumnRole::coverage,
+                                .lineage = {.coverage_key = index}});
   }
 }
 
-void describe_regridded_variable(StreamVariable& variable, RegridMethod method) {
-  if (method == RegridMethod::nearest) {
-    ensure_fill_value(variable);
-    return;
+Status bind_regrid(const RegridParameters& parameters, Schema& schema) {
+  for (StreamVariable& variable : schema.variables) {
+    if (parameters.method == RegridMethod::nearest) {
+      ensure_fill_value(variable);
+      continue;
+    }
+    variable = make_averaged_variable(variable);
+    if (parameters.method == RegridMethod::conservative &&
+        !get_text_attribute(variable, "cell_methods").ends_with("area: mean")) {
+      append_cell_method(variable, "area: mean");
+    }
   }
-  variable = make_computed_variable(variable);
-  if (method == RegridMethod::conservative &&
-      !get_text_attribute(variable, "cell_methods").ends_with("area: mean")) {
-    append_cell_method(variable, "area: mean");
-  }
+  return {};
 }
 
-Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& arguments) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto parameters, read_parameters(arguments.parameters));
+Status write_normal_forms(const RegridParameters& parameters, const FilterArguments& arguments) {
+  NormalForm& form = arguments.normal_form;
+  form.add_values("method", parameters.method);
+  if (parameters.resolution) {
+    form.add_values("resolution", *parameters.resolution);
+  } else {
+    NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
+                             arguments.resolve_dataset(*parameters.dataset_name));
+    for (const auto& axis : {dataset->grid.lat, dataset->grid.lon}) {
+      form.add_values("target", axis->stored_type, axis->overlap_tolerance, axis->is_periodic);
+      for (const auto* values : {&axis->values, &axis->lower_bounds, &axis->upper_bounds}) {
+        form.add_list("target", *values);
+      }
+    }
+    form.add_values("crop", parameters.is_cropped);
+  }
+  if (parameters.method != RegridMethod::nearest) {
+    form.add_values("min_valid_fraction", parameters.min_valid_fraction);
+  }
+  form.add_values("coverage", arguments.integrated_axes.lat, arguments.integrated_axes.lon);
+  for (const auto& bounds : {arguments.box.lat, arguments.box.lon}) {
+    arguments.selection_form.add_list("box", bounds ? *bounds : std::span<const double>());
+  }
+  return {};
+}
+
+FilterPlanResult create_regrid_plan(const RegridParameters& parameters,
+                                    const FilterArguments& arguments) {
   const RegridMethod method = parameters.method;
   NEARCUT_ASSIGN_OR_RETURN(const Grid source,
                            make_source_grid(arguments.input_schema.grid, parameters));
@@ -229,9 +264,8 @@ Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& ar
       add_cells_beyond_box(*source.lon, *whole.lon, is_modular, schema.grid.lon, lon_extent);
     }
   }
-  for (StreamVariable& variable : schema.variables) {
-    describe_regridded_variable(variable, method);
-  }
+  NEARCUT_RETURN_IF_ERROR(bind_regrid(parameters, schema));
+  NEARCUT_RETURN_IF_ERROR(write_normal_forms(parameters, arguments));
   HorizontalMapping mapping{
       compute_axis_weights(*source.lat, *schema.grid.lat, lat_extent, method,
                            /*is_modular=*/false),
@@ -251,13 +285,27 @@ Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& ar
                            weights.column_threshold_factors);
   }
   if (arguments.integrated_axes.any()) {
-    add_coverage_columns(arguments.input_schema, schema, weights);
+    add_coverage_columns(schema, weights);
   }
   return create_weighted_mean_plan(arguments.input_schema, std::move(schema), std::move(weights));
 }
 
+LogicalFilter parse_regrid(JsonObjectReader& reader) {
+  const RegridParameters parameters = read_parameters(reader);
+  const bool is_average = parameters.method != RegridMethod::nearest;
+  return make_logical_filter(
+      {.traits = {.averages_values = is_average,
+                  .combines_cells = true,
+                  .resamples_cells = true,
+                  .fills_partial_cells = is_average && parameters.min_valid_fraction == 0,
+                  .erodes_valid_area = parameters.method == RegridMethod::bilinear &&
+                                       parameters.has_default_fraction,
+                  .measures_coverage = parameters.method == RegridMethod::conservative}},
+      parameters, create_regrid_plan, bind_regrid);
+}
+
 }  // namespace
 
-FilterDefinition define_regrid_filter() { return {"regrid", create_regrid_plan}; }
+FilterDefinition define_regrid_filter() { return {"regrid", parse_regrid}; }
 
 }  // namespace nearcut

@@ -305,25 +305,70 @@ Result<std::vector<std::size_t>> select_inputs(const FilterManifest& manifest, c
   return indices;
 }
 
-Schema describe_outputs(const FilterManifest& manifest, Schema schema,
-                        const StreamVariable& source) {
+struct RegisteredParameters {
+  FilterManifest manifest;
+  sandbox::CodeLoader load_code;
+  std::shared_ptr<sandbox::ProcessPool> pool;
+  std::vector<std::string> variable_names;
+  std::vector<double> values;
+};
+
+/// Returns the indices of the inputs.
+Result<std::vector<std::size_t>> bind_registered_filter(const RegisteredParameters& parameters,
+                                                        Schema& schema) {
   constexpr std::string_view kPlaceholder = "{input}";
+  NEARCUT_ASSIGN_OR_RETURN(auto indices,
+                           select_inputs(parameters.manifest, schema, parameters.variable_names));
+  const StreamVariable& source = schema.variables[indices.front()];
   const std::string source_units = get_text_attribute(source, "units");
-  schema.variables.clear();
-  for (const FilterManifest::Output& output : manifest.outputs) {
+  std::vector<StreamVariable> variables;
+  for (const FilterManifest::Output& output : parameters.manifest.outputs) {
     std::string units = output.units == kPlaceholder ? "" : output.units;
     if (const std::size_t offset = units.find(kPlaceholder); offset != std::string::npos) {
       units.replace(offset, kPlaceholder.size(),
                     source_units.empty() ? "1" : parenthesize_units(source_units));
     }
-    schema.variables.push_back(make_related_variable(source, output.suffix, output.title, units));
-    schema.variables.back().is_output = true;
+    StreamVariable& variable =
+        variables.emplace_back(make_related_variable(source, output.suffix, output.title, units));
+    variable.is_output = variable.lineage.fills_missing_cells = true;
+    // The code may compute a temperature or a difference of two.
+    set_variable_scale(variable, VariableScale::unknown);
+    for (const std::size_t index : std::span(indices).subspan(1)) {
+      variable.lineage.operand_ids.push_back(schema.variables[index].id);
+    }
   }
+  schema.variables = std::move(variables);
+  return indices;
+}
+
+FilterPlanResult create_registered_plan(const RegisteredParameters& parameters,
+                                        const FilterArguments& arguments) {
+  const FilterManifest& manifest = parameters.manifest;
+  const Schema& input = arguments.input_schema;
+  if (manifest.halo > 0) {
+    NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(input.grid, manifest.name));
+  }
+  Schema schema = input;
+  NEARCUT_ASSIGN_OR_RETURN(auto indices, bind_registered_filter(parameters, schema));
   if (manifest.is_reducer()) {
     schema.grid.time = std::make_shared<Axis>(make_reduced_axis(*schema.grid.time));
     schema.time_boundaries.resize(1);
   }
-  return schema;
+  arguments.normal_form.add_values("code", manifest.code_sha256);
+  arguments.normal_form.add_list("variables", indices);
+  arguments.normal_form.add_list("parameters", parameters.values);
+  auto plan = std::make_unique<RegisteredPlan>(std::move(schema), manifest);
+  plan->input_grid = input.grid;
+  for (const std::size_t index : indices) {
+    plan->input_types.push_back(input.variables[index].column_type);
+  }
+  plan->input_indices = std::move(indices);
+  plan->program = std::make_shared<sandbox::Program>(sandbox::Program{
+      {manifest.name, manifest.code_bytes, manifest.memory_bytes, parameters.values},
+      manifest.code_sha256,
+      parameters.load_code});
+  plan->pool = parameters.pool;
+  return plan;
 }
 
 std::vector<double> read_parameter_values(const FilterManifest& manifest,
@@ -342,33 +387,16 @@ std::vector<double> read_parameter_values(const FilterManifest& manifest,
 FilterDefinition define_registered_filter(const FilterManifest& manifest, std::int64_t version,
                                           const sandbox::CodeLoader& load_code,
                                           const std::shared_ptr<sandbox::ProcessPool>& pool) {
-  const auto create_plan =
-      [=](const FilterArguments& arguments) -> Result<std::unique_ptr<FilterPlan>> {
-    const Schema& input = arguments.input_schema;
-    const std::vector<std::string> names = read_variable_names(arguments.parameters);
-    const sandbox::ProcessOptions options{manifest.name, manifest.code_bytes, manifest.memory_bytes,
-                                          read_parameter_values(manifest, arguments.parameters)};
-    NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
-    if (manifest.halo > 0) {
-      NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(input.grid, manifest.name));
-    }
-    NEARCUT_ASSIGN_OR_RETURN(auto indices, select_inputs(manifest, input, names));
-    auto plan = std::make_unique<RegisteredPlan>(
-        describe_outputs(manifest, input, input.variables[indices.front()]), manifest);
-    plan->input_grid = input.grid;
-    for (const std::size_t index : indices) {
-      plan->input_types.push_back(input.variables[index].column_type);
-    }
-    plan->input_indices = std::move(indices);
-    plan->program = std::make_shared<sandbox::Program>(
-        sandbox::Program{options, manifest.code_sha256, load_code});
-    plan->pool = pool;
-    return plan;
+  const auto parse_parameters = [=](JsonObjectReader& reader) {
+    const std::vector<std::string> names = read_variable_names(reader);
+    return make_logical_filter(
+        {.traits = {.is_external = true, .combines_cells = true, .halo = manifest.halo},
+         .referenced_names = names},
+        RegisteredParameters{manifest, load_code, pool, names,
+                             read_parameter_values(manifest, reader)},
+        create_registered_plan, bind_registered_filter);
   };
-  FilterDefinition definition{manifest.name, create_plan, read_variable_names, manifest.code_sha256,
-                              version};
-  definition.halo = manifest.halo;
-  return definition;
+  return {manifest.name, parse_parameters, version};
 }
 
 }  // namespace nearcut

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "base/text.h"
 
@@ -147,7 +148,31 @@ Status append_polygon(const Json& rings, LongEdgeRule rule, std::vector<Polygon>
   return {};
 }
 
+/// RFC 7946 has only WGS 84, but files of the 2008 specification can name another system. The
+/// accepted datums differ from WGS 84 by at most a few metres.
+Status check_coordinate_system(const Json& crs) {
+  static const std::regex geographic_name(
+      "(.*[:/])?(crs:?8[34]h?|epsg[:/]([0-9.]*[:/])?(4326|4979|4269|4258|4283|7844|4167|4617|4674|"
+      "6318|6668))");
+  constexpr std::size_t kMaxNameLength = 128;
+  const Json& properties = get_member(crs, "properties");
+  const Json& name = crs.is_string() ? crs : get_member(properties, "name");
+  const Json& code = get_member(properties, "code");
+  const std::string text =
+      name.is_string() ? name.get<std::string>()
+                       : "epsg:" + (code.is_string() ? code.get<std::string>() : format_json(code));
+  if (crs.is_null() ||
+      (text.size() <= kMaxNameLength && std::regex_match(to_lower_case(text), geographic_name))) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "GeoJSON has the 'crs' {:.160}, but positions must be WGS 84 longitudes and "
+                    "latitudes; convert it, as with 'ogr2ogr -t_srs EPSG:4326'",
+                    format_json(name.is_string() ? name : crs));
+}
+
 Status append_object(const Json& object, LongEdgeRule rule, std::vector<Polygon>& polygons) {
+  NEARCUT_RETURN_IF_ERROR(check_coordinate_system(get_member(object, "crs")));
   const Json& written_type = get_member(object, "type");
   const std::string type =
       written_type.is_string() ? to_lower_case(written_type.get<std::string>()) : "";
@@ -166,7 +191,11 @@ Status append_object(const Json& object, LongEdgeRule rule, std::vector<Polygon>
     return append_elements("coordinates", append_polygon);
   }
   if (type == "feature") {
-    return append_object(get_member(object, "geometry"), rule, polygons);
+    // A feature without a location has a null geometry.
+    const Json& geometry = get_member(object, "geometry");
+    return object.contains("geometry") && geometry.is_null()
+               ? Status()
+               : append_object(geometry, rule, polygons);
   }
   if (type == "featurecollection") {
     return append_elements("features", append_object);

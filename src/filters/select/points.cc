@@ -91,22 +91,29 @@ AxisMapping select_single_cell(std::shared_ptr<const Axis>& axis, std::int64_t i
   return mapping;
 }
 
-Result<std::unique_ptr<FilterPlan>> create_point_plan(const FilterArguments& arguments) {
-  const auto lat = arguments.parameters.get_required<double>("lat");
-  const auto lon = arguments.parameters.get_required<double>("lon");
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+struct Positions {
+  std::vector<double> lat;
+  std::vector<double> lon;
+
+  void write_normal_form(NormalForm& form) const {
+    form.add_list("lat", lat);
+    form.add_list("lon", lon);
+  }
+};
+
+FilterPlanResult create_point_plan(const Positions& position, const FilterArguments& arguments) {
+  position.write_normal_form(arguments.normal_form);
   Schema schema = arguments.input_schema;
   NEARCUT_ASSIGN_OR_RETURN(const auto cells,
-                           find_nearest_cells(schema.grid, "point", {lat}, {lon}));
+                           find_nearest_cells(schema.grid, "point", position.lat, position.lon));
   HorizontalMapping mapping{select_single_cell(schema.grid.lat, cells[0]->lat_index),
                             select_single_cell(schema.grid.lon, cells[0]->lon_index)};
   return create_gather_plan(std::move(schema), {.horizontal = std::move(mapping)});
 }
 
-Result<std::unique_ptr<FilterPlan>> create_points_plan(const FilterArguments& arguments) {
-  const auto lat = read_coordinate_array(arguments.parameters, "lat");
-  const auto lon = read_coordinate_array(arguments.parameters, "lon");
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+FilterPlanResult create_points_plan(const Positions& positions, const FilterArguments& arguments) {
+  positions.write_normal_form(arguments.normal_form);
+  const auto& [lat, lon] = positions;
   const Grid& grid = arguments.input_schema.grid;
   NEARCUT_ASSIGN_OR_RETURN(const auto cells, find_nearest_cells(grid, "points", lat, lon));
   return create_point_sampler_plan(arguments.input_schema, make_point_axis(grid, cells, lat, lon),
@@ -168,13 +175,18 @@ Status match_times(const FilterArguments& arguments, std::span<const double> tim
   return {};
 }
 
-Result<std::unique_ptr<FilterPlan>> create_track_plan(const FilterArguments& arguments) {
-  JsonObjectReader& parameters = arguments.parameters;
+struct TrackParameters {
+  Positions positions;
+  std::optional<double> tolerance_hours;
+  /// The dates can be read only in the calendar of the dataset.
+  JsonObjectReader reader;
+};
+
+FilterPlanResult create_track_plan(const TrackParameters& track, const FilterArguments& arguments) {
+  JsonObjectReader parameters = track.reader;
   const Grid& grid = arguments.input_schema.grid;
   const auto time_values = read_time_array(parameters, "time", grid.calendar);
-  const auto lat = read_coordinate_array(parameters, "lat");
-  const auto lon = read_coordinate_array(parameters, "lon");
-  const auto tolerance_hours = parameters.get_in_range<double>("tolerance_hours", 0, 1e9);
+  const auto& [lat, lon] = track.positions;
   if (time_values.size() != lat.size()) {
     parameters.record_error(
         fmt::format("'time' has {} elements and 'lat' has {}; expected the same number",
@@ -183,7 +195,14 @@ Result<std::unique_ptr<FilterPlan>> create_track_plan(const FilterArguments& arg
   NEARCUT_RETURN_IF_ERROR(parameters.check_members());
   NEARCUT_RETURN_IF_ERROR(check_time_axis(grid, "filter 'track'"));
   NEARCUT_ASSIGN_OR_RETURN(auto cells, find_nearest_cells(grid, "track", lat, lon));
-  NEARCUT_RETURN_IF_ERROR(match_times(arguments, time_values, tolerance_hours, cells));
+  NEARCUT_RETURN_IF_ERROR(match_times(arguments, time_values, track.tolerance_hours, cells));
+  track.positions.write_normal_form(arguments.normal_form);
+  arguments.normal_form.add_list("time", time_values);
+  arguments.normal_form.add_values("tolerance_hours", track.tolerance_hours.value_or(-1));
+  std::vector<std::int32_t> steps(cells.size());
+  std::ranges::transform(cells, steps.begin(),
+                         [](const auto& cell) { return cell ? cell->time_index : -1; });
+  arguments.selection_form.add_list("steps", steps);
   Axis axis = make_point_axis(grid, cells, lat, lon);
   axis.auxiliary_coordinates.insert(
       axis.auxiliary_coordinates.begin(),
@@ -192,10 +211,33 @@ Result<std::unique_ptr<FilterPlan>> create_track_plan(const FilterArguments& arg
                                    /*is_track=*/true);
 }
 
+LogicalFilter parse_point(JsonObjectReader& reader) {
+  return make_logical_filter(
+      {}, Positions{{reader.get_required<double>("lat")}, {reader.get_required<double>("lon")}},
+      create_point_plan);
+}
+
+Positions read_positions(JsonObjectReader& reader) {
+  return {read_coordinate_array(reader, "lat"), read_coordinate_array(reader, "lon")};
+}
+
+LogicalFilter parse_points(JsonObjectReader& reader) {
+  return make_logical_filter({}, read_positions(reader), create_points_plan);
+}
+
+LogicalFilter parse_track(JsonObjectReader& reader) {
+  if (reader.find_member("time") == nullptr) {
+    reader.record_error("'time' is required");
+  }
+  TrackParameters track{read_positions(reader),
+                        reader.get_in_range<double>("tolerance_hours", 0, 1e9), reader};
+  return make_logical_filter({}, std::move(track), create_track_plan);
+}
+
 }  // namespace
 
-FilterDefinition define_point_filter() { return {"point", create_point_plan}; }
-FilterDefinition define_points_filter() { return {"points", create_points_plan}; }
-FilterDefinition define_track_filter() { return {"track", create_track_plan}; }
+FilterDefinition define_point_filter() { return {"point", parse_point}; }
+FilterDefinition define_points_filter() { return {"points", parse_points}; }
+FilterDefinition define_track_filter() { return {"track", parse_track}; }
 
 }  // namespace nearcut

@@ -1,12 +1,11 @@
 // The filter `polygon`: crops the grid to a GeoJSON geometry, and masks the cells outside it.
 
-#include "filters/select/polygon.h"
-
 #include <algorithm>
 
 #include "filters/common/axis_mapping.h"
 #include "filters/common/column_kernels.h"
 #include "filters/common/variables.h"
+#include "filters/registry.h"
 #include "filters/select/polygon_raster.h"
 #include "grid/box.h"
 
@@ -156,16 +155,28 @@ Result<std::vector<Polygon>> read_polygons(JsonObjectReader& parameters) {
   return parse_geojson_polygons(*geometry, rule);
 }
 
-Result<std::vector<RowRanges>> find_inside_cells(const FilterArguments& arguments,
-                                                 const Grid& grid) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto polygons, read_polygons(arguments.parameters));
+Result<std::vector<RowRanges>> find_inside_cells(const std::vector<Polygon>& polygons,
+                                                 const Grid& grid, NormalForm& form) {
   NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(grid, "polygon"));
+  std::vector<double> numbers;
+  for (const Polygon& polygon : polygons) {
+    numbers.push_back(static_cast<double>(polygon.size()));
+    for (const Ring& ring : polygon) {
+      numbers.push_back(static_cast<double>(ring.size()));
+      for (const Vertex vertex : ring) {
+        numbers.insert(numbers.end(), {vertex.lon, vertex.lat});
+      }
+    }
+  }
+  form.add_list("geometry", numbers);
   return rasterize_polygons(polygons, grid);
 }
 
-Result<std::unique_ptr<FilterPlan>> create_polygon_plan(const FilterArguments& arguments) {
+FilterPlanResult create_polygon_plan(const std::vector<Polygon>& polygons,
+                                     const FilterArguments& arguments) {
   Schema schema = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(auto rows, find_inside_cells(arguments, schema.grid));
+  NEARCUT_ASSIGN_OR_RETURN(auto rows,
+                           find_inside_cells(polygons, schema.grid, arguments.normal_form));
   NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_enclosing_box(schema.grid, rows));
   PolygonMask mask{std::move(rows), schema.grid.lon->size(), selection.lat.begin,
                    selection.lon.begin};
@@ -184,37 +195,52 @@ Result<std::unique_ptr<FilterPlan>> create_polygon_plan(const FilterArguments& a
   return std::make_unique<PolygonPlan>(std::move(schema), std::move(mask));
 }
 
-Result<std::unique_ptr<FilterPlan>> create_polygon_mask_plan(
-    const FilterArguments& arguments, const std::vector<std::string>& variable_names,
-    const std::optional<Grid>& polygon_grid) {
+FilterPlanResult create_polygon_mask_plan(const std::vector<Polygon>& polygons,
+                                          const FilterArguments& arguments,
+                                          std::span<const ColumnId> column_ids,
+                                          const Grid* polygon_grid) {
   Schema schema = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(auto rows,
-                           find_inside_cells(arguments, polygon_grid.value_or(schema.grid)));
-  if (polygon_grid) {
-    rows = find_overlapping_cells(rows, *polygon_grid, schema.grid);
-  }
-  // A coarser grid may have no cell centre in the polygon.
-  NEARCUT_RETURN_IF_ERROR(select_enclosing_box(schema.grid, rows));
-  PolygonMask mask{std::move(rows), schema.grid.lon->size()};
+  PolygonMask mask{.input_width = schema.grid.lon->size()};
   for (std::size_t index = 0; index < schema.variables.size(); ++index) {
-    if (std::ranges::count(variable_names, schema.variables[index].name) != 0) {
+    if (std::ranges::count(column_ids, schema.variables[index].id) != 0) {
       ensure_fill_value(schema.variables[index]);
       mask.variable_indices.push_back(index);
     }
   }
+  if (mask.variable_indices.empty()) {
+    return nullptr;
+  }
+  NEARCUT_ASSIGN_OR_RETURN(
+      mask.rows, find_inside_cells(polygons, polygon_grid != nullptr ? *polygon_grid : schema.grid,
+                                   arguments.normal_form));
+  if (polygon_grid != nullptr) {
+    mask.rows = find_overlapping_cells(mask.rows, *polygon_grid, schema.grid);
+  }
+  // A coarser grid may have no cell centre in the polygon.
+  NEARCUT_RETURN_IF_ERROR(select_enclosing_box(schema.grid, mask.rows));
+  arguments.normal_form.add_list("variables", mask.variable_indices);
+  arguments.normal_form.add_values("overlap", polygon_grid != nullptr);
   return std::make_unique<PolygonPlan>(std::move(schema), std::move(mask));
+}
+
+Result<LogicalFilter> parse_polygon(JsonObjectReader& parameters) {
+  NEARCUT_ASSIGN_OR_RETURN(auto parsed_polygons, read_polygons(parameters));
+  const auto polygons = std::make_shared<const std::vector<Polygon>>(std::move(parsed_polygons));
+  return LogicalFilter{
+      .traits = {.is_cellwise = true, .removes_cells = true, .preserves_coverage = true},
+      .create_plan =
+          [polygons](const FilterArguments& arguments) {
+            return create_polygon_plan(*polygons, arguments);
+          },
+      .create_region_mask_plan =
+          [polygons](const FilterArguments& arguments, std::span<const ColumnId> column_ids,
+                     const Grid* polygon_grid) {
+            return create_polygon_mask_plan(*polygons, arguments, column_ids, polygon_grid);
+          }};
 }
 
 }  // namespace
 
-FilterDefinition define_polygon_filter() { return {"polygon", create_polygon_plan}; }
-
-FilterDefinition define_polygon_mask_filter(std::vector<std::string> variable_names,
-                                            std::optional<Grid> polygon_grid) {
-  return {"polygon_mask", [names = std::move(variable_names),
-                           grid = std::move(polygon_grid)](const FilterArguments& arguments) {
-            return create_polygon_mask_plan(arguments, names, grid);
-          }};
-}
+FilterDefinition define_polygon_filter() { return {"polygon", parse_polygon}; }
 
 }  // namespace nearcut

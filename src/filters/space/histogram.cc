@@ -243,17 +243,13 @@ std::vector<double> read_edges(JsonObjectReader& parameters) {
   return *edges;
 }
 
-bool is_packed_origin(const PackedOrigin& origin) {
-  return std::ranges::any_of(origin.variable->packings, [](const Packing& packing) {
-    return packing.scale != 1 || packing.offset != 0;
-  });
-}
-
 /// Moves each of `edges` so that its bin includes the packed values of `variable` that equal it.
 BinIndex make_bin_index(std::vector<double> edges, const StreamVariable& variable) {
-  const std::vector<PackedOrigin>& origins = variable.packed_origins;
-  const std::vector<double> decimal_edges =
-      std::ranges::any_of(origins, is_packed_origin) ? round_generated_edges(edges) : edges;
+  // As in numpy.histogram, float32 values are compared with the edges in float64.
+  std::vector<PackedOrigin> origins = variable.packed_origins;
+  std::erase_if(origins,
+                [](const PackedOrigin& origin) { return !has_packed_origin({&origin, 1}); });
+  const std::vector<double> decimal_edges = origins.empty() ? edges : round_generated_edges(edges);
   const double first_edge = find_equal_values(origins, edges.front()).inclusive_min;
   edges.back() = find_equal_values(origins, edges.back()).inclusive_max;
   for (std::size_t index = edges.size() - 1; index-- > 0;) {
@@ -274,47 +270,74 @@ Axis make_bin_axis(const std::vector<double>& edges, const StreamVariable& varia
   return axis;
 }
 
-Result<std::unique_ptr<FilterPlan>> create_histogram_plan(const FilterArguments& arguments) {
-  JsonObjectReader& parameters = arguments.parameters;
-  const std::vector<double> edges = read_edges(parameters);
-  const bool uses_area = parameters.get_choice("weights", {"equal", "area"}) == "area";
-  const bool is_per_step = parameters.get_optional<bool>("per_time_step").value_or(false);
-  const std::vector<std::string> names = read_variable_names(parameters);
-  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+struct HistogramParameters {
+  std::vector<double> edges;
+  bool uses_area = false;
+  bool is_per_step = false;
+  std::vector<std::string> variable_names;
+};
+
+Result<std::vector<std::size_t>> bind_histogram(const HistogramParameters& parameters,
+                                                Schema& schema) {
+  NEARCUT_ASSIGN_OR_RETURN(auto indices, select_variables(schema, parameters.variable_names));
+  if (indices.empty()) {
+    return make_error(ErrorCode::invalid_argument, "filter 'histogram': 'variables' is required");
+  }
+  std::vector<StreamVariable> histograms;
+  for (const std::size_t index : indices) {
+    StreamVariable& variable = histograms.emplace_back(make_related_variable(
+        schema.variables[index], "histogram", "histogram", parameters.uses_area ? "km2" : "1"));
+    variable.output_type = parameters.uses_area ? variable.output_type : DataType::int64;
+    variable.is_output = true;
+  }
+  schema.variables = std::move(histograms);
+  return indices;
+}
+
+FilterPlanResult create_histogram_plan(const HistogramParameters& parameters,
+                                       const FilterArguments& arguments) {
+  const auto& [edges, uses_area, is_per_step, names] = parameters;
   const Schema& input = arguments.input_schema;
   if (uses_area) {
     NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(input.grid, "histogram"));
   }
-  NEARCUT_ASSIGN_OR_RETURN(const auto indices, select_variables(input, names));
-  if (indices.empty()) {
-    return make_error(ErrorCode::invalid_argument, "filter 'histogram': 'variables' is required");
-  }
-
-  Schema schema{input.grid, {}, input.time_boundaries, {Boundary::none}};
+  Schema schema = input;
+  NEARCUT_ASSIGN_OR_RETURN(const auto indices, bind_histogram(parameters, schema));
   schema.grid.lat = std::make_shared<Axis>(make_absent_axis("lat"));
   schema.grid.lon = std::make_shared<Axis>(make_bin_axis(edges, input.variables[indices.front()]));
-  schema.lon_boundaries.resize(edges.size() - 1);
+  schema.lat_boundaries = {Boundary::none};
+  schema.lon_boundaries.assign(edges.size() - 1, Boundary::none);
   if (!is_per_step) {
     schema.grid.time = std::make_shared<Axis>(make_reduced_axis(*input.grid.time));
     schema.time_boundaries = {Boundary::none};
   }
+  NormalForm& form = arguments.normal_form;
+  form.add_list("edges", edges);
+  form.add_values("area_weights", uses_area);
+  form.add_values("per_time_step", is_per_step);
   std::vector<BinIndex> bins;
   for (const std::size_t index : indices) {
     bins.push_back(make_bin_index(edges, input.variables[index]));
-    StreamVariable& variable = schema.variables.emplace_back(make_related_variable(
-        input.variables[index], "histogram", "histogram", uses_area ? "km2" : "1"));
-    variable.output_type = uses_area ? variable.output_type : DataType::int64;
-    variable.is_output = true;
+    form.add_values("variable", index);
+    form.add_list("origins", list_origin_parameters(input.variables[index].packed_origins));
   }
   return std::make_unique<HistogramPlan>(
       input.grid, std::move(schema),
       HistogramSettings{std::move(bins), indices, {input.grid, uses_area}, is_per_step});
 }
 
+LogicalFilter parse_histogram(JsonObjectReader& reader) {
+  const HistogramParameters parameters{
+      read_edges(reader), reader.get_choice("weights", {"equal", "area"}) == "area",
+      reader.get_optional<bool>("per_time_step").value_or(false), read_variable_names(reader)};
+  return make_logical_filter(
+      {.traits = {.combines_cells = true, .integrates_area = parameters.uses_area},
+       .referenced_names = parameters.variable_names},
+      parameters, create_histogram_plan, bind_histogram);
+}
+
 }  // namespace
 
-FilterDefinition define_histogram_filter() {
-  return {"histogram", create_histogram_plan, read_variable_names};
-}
+FilterDefinition define_histogram_filter() { return {"histogram", parse_histogram}; }
 
 }  // namespace nearcut

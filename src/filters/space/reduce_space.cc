@@ -1,7 +1,5 @@
 // The filter `reduce_space`: statistics over latitude, longitude or both, for each time step.
 
-#include "filters/space/reduce_space.h"
-
 #include "base/text.h"
 #include "filters/common/axis_mapping.h"
 #include "filters/common/column_kernels.h"
@@ -191,11 +189,34 @@ std::vector<double> get_in_box_coordinate(const Axis& axis) {
                                                         : coordinate->values;
 }
 
-Result<std::unique_ptr<FilterPlan>> create_reduce_space_plan(const FilterArguments& arguments) {
-  const auto statistics = read_statistics(arguments.parameters, ReducedDomain::space);
-  const MergeAxes axes = read_reduced_axes(arguments.parameters);
-  const bool uses_area = arguments.parameters.get_choice("weights", {"area", "equal"}) != "equal";
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+struct SpaceParameters {
+  std::vector<Statistic> statistics;
+  MergeAxes axes;
+  bool uses_area = true;
+};
+
+Status bind_reduce_space(const SpaceParameters& parameters, Schema& schema) {
+  ReductionDescription description{parameters.axes.lat ? "lat" : "lon"};
+  if (parameters.axes.lat && parameters.axes.lon) {
+    description.axis_name = "area";
+  }
+  if (parameters.uses_area) {
+    description.weight_name = "area";
+    description.weight_units = "km2";
+  }
+  std::erase_if(schema.variables,
+                [](const StreamVariable& column) { return column.role == ColumnRole::coverage; });
+  NEARCUT_ASSIGN_OR_RETURN(
+      schema.variables, describe_statistics(schema.variables, parameters.statistics, description));
+  for (StreamVariable& variable : schema.variables) {
+    variable.lineage.coverage_key.reset();
+  }
+  return {};
+}
+
+FilterPlanResult create_reduce_space_plan(const SpaceParameters& parameters,
+                                          const FilterArguments& arguments) {
+  const auto& [statistics, axes, uses_area] = parameters;
   const Schema& input = arguments.input_schema;
   NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(input.grid, "reduce_space"));
   if (const std::int64_t cell_count = input.grid.lat->size() * input.grid.lon->size();
@@ -206,11 +227,9 @@ Result<std::unique_ptr<FilterPlan>> create_reduce_space_plan(const FilterArgumen
   }
 
   Schema schema = input;
-  ReductionDescription description{"", uses_area ? "area" : "", uses_area ? "km2" : ""};
   if (axes.lat) {
     schema.grid.lat = std::make_shared<Axis>(make_reduced_axis(*input.grid.lat));
     schema.lat_boundaries = {Boundary::none};
-    description.axis_name = "lat";
     // No later filter has a halo, so no region extends past the ends of this axis.
     Axis lon = *input.grid.lon;
     lon.is_periodic = false;
@@ -219,28 +238,24 @@ Result<std::unique_ptr<FilterPlan>> create_reduce_space_plan(const FilterArgumen
   if (axes.lon) {
     schema.grid.lon = std::make_shared<Axis>(make_reduced_axis(*input.grid.lon));
     schema.lon_boundaries = {Boundary::none};
-    description.axis_name = axes.lat ? "area" : "lon";
   }
-  schema.variables.clear();
+  NEARCUT_RETURN_IF_ERROR(bind_reduce_space(parameters, schema));
   SpaceReduction reduction{axes, 0, list_moments(statistics), {input.grid, uses_area}};
   reduction.in_box_rows = get_in_box_coordinate(*input.grid.lat);
   reduction.in_box_columns = get_in_box_coordinate(*input.grid.lon);
   for (const StreamVariable& variable : input.variables) {
-    if (is_coverage_column(variable)) {
-      break;
-    }
-    ++reduction.variable_count;
-    if (const auto column = find_variable(input, get_coverage_name(variable))) {
-      reduction.coverage_columns.push_back(*column);
-    }
-    for (const Statistic& statistic : statistics) {
-      schema.variables.push_back(describe_statistic(variable, statistic, description));
+    if (variable.role == ColumnRole::value) {
+      ++reduction.variable_count;
+      if (const auto column = find_coverage_column(input, variable)) {
+        reduction.coverage_columns.push_back(*column);
+      }
     }
   }
+  write_statistics(statistics, arguments.normal_form);
+  arguments.normal_form.add_values("axes", axes.lat, axes.lon);
+  arguments.normal_form.add_values("area_weights", uses_area);
   return std::make_unique<ReduceSpacePlan>(input.grid, std::move(schema), std::move(reduction));
 }
-
-}  // namespace
 
 MergeAxes read_reduced_axes(JsonObjectReader& parameters) {
   const std::vector<std::string> valid_names = {"lat", "lon"};
@@ -259,6 +274,27 @@ MergeAxes read_reduced_axes(JsonObjectReader& parameters) {
   return axes;
 }
 
-FilterDefinition define_reduce_space_filter() { return {"reduce_space", create_reduce_space_plan}; }
+LogicalFilter parse_reduce_space(JsonObjectReader& reader) {
+  const SpaceParameters parameters{read_statistics(reader, ReducedDomain::space),
+                                   read_reduced_axes(reader),
+                                   reader.get_choice("weights", {"area", "equal"}) != "equal"};
+  const bool is_integral =
+      parameters.uses_area &&
+      std::ranges::any_of(parameters.statistics, [](const Statistic& statistic) {
+        return statistic.moment == Moment::sum || statistic.moment == Moment::total_weight;
+      });
+  return make_logical_filter(
+      {.traits = {.averages_values =
+                      std::ranges::any_of(parameters.statistics, &Statistic::is_average),
+                  .combines_cells = true,
+                  .integrates_area = is_integral,
+                  .integrates_covered_rows = is_integral && parameters.axes.lat,
+                  .integrates_covered_columns = is_integral && parameters.axes.lon}},
+      parameters, create_reduce_space_plan, bind_reduce_space);
+}
+
+}  // namespace
+
+FilterDefinition define_reduce_space_filter() { return {"reduce_space", parse_reduce_space}; }
 
 }  // namespace nearcut

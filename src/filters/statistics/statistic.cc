@@ -4,13 +4,14 @@
 #include <charconv>
 
 #include "base/text.h"
-#include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 
 namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxStatisticCount = 256;
+/// Bounds the memory of binding, which also covers variables that the query does not need.
+constexpr std::size_t kMaxBoundStatisticCount = 16384;
 
 struct MomentNames {
   std::string_view query_name;
@@ -76,7 +77,8 @@ StreamVariable describe_quantity(const StreamVariable& source, const Statistic& 
   if (statistic.percentile) {
     StreamVariable percentile = make_related_variable(
         source, statistic.name, fmt::format("percentile {}", *statistic.percentile));
-    if (is_count_variable(source)) {
+    percentile.kind = source.kind;
+    if (source.kind == VariableKind::count) {
       percentile.attributes["standard_name"] = get_text_attribute(source, "standard_name");
     }
     return percentile;
@@ -98,12 +100,16 @@ StreamVariable describe_quantity(const StreamVariable& source, const Statistic& 
       return make_related_variable(source, statistic.name, "area of the valid cells",
                                    reduction.weight_units);
     case Moment::slope:
-      return make_difference_variable(
-          make_related_variable(source, statistic.name, "linear trend", multiply_units("year-1")));
+      variable =
+          make_related_variable(source, statistic.name, "linear trend", multiply_units("year-1"));
+      variable.lineage.has_calendar_year = true;
+      return make_difference_variable(std::move(variable));
     case Moment::correlation:
       return make_related_variable(source, statistic.name, "Pearson correlation", "1");
     case Moment::count:
       variable.column_type = variable.output_type = DataType::int32;
+      variable.kind = VariableKind::count;
+      variable.lineage.has_computed_count = variable.lineage.fills_missing_cells = true;
       variable.attributes = {{"long_name", "number of valid values of " + source.name},
                              {"standard_name", "number_of_observations"},
                              {"units", "1"}};
@@ -118,6 +124,27 @@ StreamVariable describe_quantity(const StreamVariable& source, const Statistic& 
     default:
       return variable;
   }
+}
+
+StreamVariable describe_statistic(const StreamVariable& source, const Statistic& statistic,
+                                  const ReductionDescription& reduction) {
+  StreamVariable variable = describe_quantity(source, statistic, reduction);
+  variable.lineage.is_average = statistic.is_average();
+  const Moment moment = statistic.moment;
+  const bool keeps_equal_values = statistic.percentile || moment == Moment::mean ||
+                                  moment == Moment::min || moment == Moment::max;
+  variable.packed_origins =
+      keeps_equal_values ? source.packed_origins : std::vector<PackedOrigin>();
+  if (statistic.percentile || get_names(moment).cell_method.empty()) {
+    return variable;
+  }
+  std::string method = fmt::format("{}: {}", reduction.axis_name, get_names(moment).cell_method);
+  if (!reduction.weight_name.empty() && (moment == Moment::mean || moment == Moment::variance ||
+                                         moment == Moment::standard_deviation)) {
+    method += fmt::format(" (weighted by {})", reduction.weight_name);
+  }
+  append_cell_method(variable, method);
+  return variable;
 }
 
 }  // namespace
@@ -148,24 +175,31 @@ std::vector<Moment> list_moments(std::span<const Statistic> statistics) {
   return moments;
 }
 
-StreamVariable describe_statistic(const StreamVariable& source, const Statistic& statistic,
-                                  const ReductionDescription& reduction) {
-  StreamVariable variable = describe_quantity(source, statistic, reduction);
-  const Moment moment = statistic.moment;
-  const bool keeps_equal_values = statistic.percentile || moment == Moment::mean ||
-                                  moment == Moment::min || moment == Moment::max;
-  variable.packed_origins =
-      keeps_equal_values ? source.packed_origins : std::vector<PackedOrigin>();
-  if (statistic.percentile || get_names(moment).cell_method.empty()) {
-    return variable;
+void write_statistics(std::span<const Statistic> statistics, NormalForm& form) {
+  for (const Statistic& statistic : statistics) {
+    if (statistic.percentile) {
+      form.add_values("percentile", *statistic.percentile);
+    } else {
+      form.add_values("statistic", get_names(statistic.moment).query_name);
+    }
   }
-  std::string method = fmt::format("{}: {}", reduction.axis_name, get_names(moment).cell_method);
-  if (!reduction.weight_name.empty() && (moment == Moment::mean || moment == Moment::variance ||
-                                         moment == Moment::standard_deviation)) {
-    method += fmt::format(" (weighted by {})", reduction.weight_name);
+}
+
+Result<std::vector<StreamVariable>> describe_statistics(std::span<const StreamVariable> sources,
+                                                        std::span<const Statistic> statistics,
+                                                        const ReductionDescription& reduction) {
+  if (sources.size() * statistics.size() > kMaxBoundStatisticCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a filter computes {} statistics of {} variables; the limit is {} in all",
+                      statistics.size(), sources.size(), kMaxBoundStatisticCount);
   }
-  append_cell_method(variable, method);
-  return variable;
+  std::vector<StreamVariable> variables;
+  for (const StreamVariable& source : sources) {
+    for (const Statistic& statistic : statistics) {
+      variables.push_back(describe_statistic(source, statistic, reduction));
+    }
+  }
+  return variables;
 }
 
 }  // namespace nearcut

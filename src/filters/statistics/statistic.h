@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/json.h"
+#include "filters/normal_form.h"
 #include "filters/statistics/moment_accumulator.h"
 #include "stream/schema.h"
 
@@ -17,6 +18,10 @@ struct Statistic {
   Moment moment = Moment::count;
   /// From 0 to 100.
   std::optional<double> percentile;
+
+  [[nodiscard]] bool is_average() const {
+    return moment != Moment::count && moment != Moment::min && moment != Moment::max;
+  }
 };
 
 enum class ReducedDomain : std::uint8_t { time, space };
@@ -28,6 +33,8 @@ enum class ReducedDomain : std::uint8_t { time, space };
 
 [[nodiscard]] std::vector<Moment> list_moments(std::span<const Statistic> statistics);
 
+void write_statistics(std::span<const Statistic> statistics, NormalForm& form);
+
 /// What the attributes of a statistic state about its reduction.
 struct ReductionDescription {
   /// A name in the attribute cell_methods, such as "time" or "area".
@@ -37,9 +44,10 @@ struct ReductionDescription {
   std::string weight_units;
 };
 
-/// Returns the name, types and CF attributes of a statistic of `source`.
-[[nodiscard]] StreamVariable describe_statistic(const StreamVariable& source,
-                                                const Statistic& statistic,
-                                                const ReductionDescription& reduction);
+/// Returns the names, types and CF attributes of all statistics of the first of `sources`, then of
+/// the next.
+[[nodiscard]] Result<std::vector<StreamVariable>> describe_statistics(
+    std::span<const StreamVariable> sources, std::span<const Statistic> statistics,
+    const ReductionDescription& reduction);
 
 }  // namespace nearcut

@@ -174,13 +174,10 @@ Schema make_source_schema(const Dataset& dataset, const Selection& selection) {
                 make_boundaries(selection.lat),
                 make_boundaries(selection.lon)};
   for (const DatasetVariable& stored : dataset.variables) {
-    const bool keeps_type = stored.is_flag || stored.stored_type == DataType::float64;
-    schema.variables.push_back({.name = stored.name,
-                                .column_type = stored.stored_type,
-                                .output_type = keeps_type ? stored.stored_type : DataType::float32,
-                                .attributes = stored.attributes,
-                                .stored_variable = &stored,
-                                .stored_time_offset = selection.time.begin});
+    schema.variables.push_back(describe_stored_variable(stored));
+    schema.variables.back().stored_time_offset = selection.time.begin;
+    // The kernels' tests compare with exact arithmetic.
+    schema.variables.back().packed_origins.clear();
   }
   return schema;
 }
@@ -194,8 +191,12 @@ Result<Stage> create_stage(const Json& filter, const Schema& schema,
   std::iota(stage.input_columns.begin(), stage.input_columns.end(), 0);
   for (const FilterDefinition& definition : get_builtin_filters()) {
     if (definition.name == stage.name) {
+      NEARCUT_ASSIGN_OR_RETURN(const LogicalFilter logical,
+                               definition.parse_parameters(parameters));
+      NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+      NormalForm form;
       NEARCUT_ASSIGN_OR_RETURN(stage.plan,
-                               definition.create_plan({parameters, *stage.input_schema, resolver}));
+                               logical.create_plan({*stage.input_schema, resolver, form, form}));
       return stage;
     }
   }
@@ -227,6 +228,7 @@ TestDataset& TestDataset::add_variable(std::string name, DataType type,
   EXPECT_EQ(std::ssize(stored_values), count_cells(dataset.grid));
   const bool is_flag = !is_floating_point(type) && packing.scale == 1 && packing.offset == 0;
   dataset.variables.push_back({std::move(name), type, is_flag, std::move(attributes), {packing}});
+  dataset.variables.back().scale = VariableScale::absolute;
   values.push_back(std::move(stored_values));
   return *this;
 }

@@ -138,32 +138,50 @@ Result<std::vector<std::size_t>> select_anomaly_variables(const Schema& schema,
   return indices;
 }
 
-Result<std::unique_ptr<FilterPlan>> create_anomaly_plan(const FilterArguments& arguments) {
-  const PeriodUnit unit = read_group_unit(arguments.parameters).value_or(PeriodUnit::month);
-  const std::optional<DateBounds> baseline = read_baseline(arguments.parameters);
-  const std::vector<std::string> names = read_variable_names(arguments.parameters);
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+struct AnomalyParameters {
+  PeriodUnit unit = PeriodUnit::month;
+  std::optional<DateBounds> baseline;
+  std::vector<std::string> variable_names;
+};
 
+Result<std::vector<std::size_t>> bind_anomaly(const AnomalyParameters& parameters, Schema& schema) {
+  NEARCUT_ASSIGN_OR_RETURN(auto indices,
+                           select_anomaly_variables(schema, parameters.variable_names));
+  for (const std::size_t index : indices) {
+    StreamVariable& variable = schema.variables[index];
+    variable = make_difference_variable(make_related_variable(variable, "anomaly", "anomaly"));
+    variable.lineage.is_average = true;
+  }
+  return indices;
+}
+
+FilterPlanResult create_anomaly_plan(const AnomalyParameters& parameters,
+                                     const FilterArguments& arguments) {
   Schema schema = arguments.input_schema;
   NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'anomaly'"));
-  AnomalySettings settings{.phases = compute_phases(schema.grid, unit)};
-  NEARCUT_ASSIGN_OR_RETURN(settings.baseline, find_baseline_steps(schema.grid, baseline));
-  NEARCUT_ASSIGN_OR_RETURN(settings.variable_indices, select_anomaly_variables(schema, names));
-  for (const std::size_t index : settings.variable_indices) {
-    schema.variables[index] = make_difference_variable(
-        make_related_variable(schema.variables[index], "anomaly", "anomaly"));
-  }
+  AnomalySettings settings{.phases = compute_phases(schema.grid, parameters.unit)};
+  NEARCUT_ASSIGN_OR_RETURN(settings.baseline,
+                           find_baseline_steps(schema.grid, parameters.baseline));
+  NEARCUT_ASSIGN_OR_RETURN(settings.variable_indices, bind_anomaly(parameters, schema));
+  std::ranges::sort(settings.variable_indices);
   std::ranges::fill(schema.time_boundaries, Boundary::none);
+  arguments.normal_form.add_list("variables", settings.variable_indices);
+  arguments.normal_form.add_values("group_by", parameters.unit);
+  write_baseline(schema.grid, settings.baseline, arguments.normal_form);
   return std::make_unique<AnomalyPlan>(std::move(schema), std::move(settings));
+}
+
+LogicalFilter parse_anomaly(JsonObjectReader& reader) {
+  const AnomalyParameters parameters{read_group_unit(reader).value_or(PeriodUnit::month),
+                                     read_baseline(reader), read_variable_names(reader)};
+  return make_logical_filter({.referenced_names = parameters.variable_names,
+                              .baseline = parameters.baseline,
+                              .has_baseline = true},
+                             parameters, create_anomaly_plan, bind_anomaly);
 }
 
 }  // namespace
 
-FilterDefinition define_anomaly_filter() {
-  return {.name = "anomaly",
-          .create_plan = create_anomaly_plan,
-          .get_referenced_variables = read_variable_names,
-          .has_baseline = true};
-}
+FilterDefinition define_anomaly_filter() { return {"anomaly", parse_anomaly}; }
 
 }  // namespace nearcut

@@ -280,50 +280,72 @@ Result<std::vector<std::int64_t>> number_days(const Grid& grid, std::int64_t max
   return days;
 }
 
-Result<std::unique_ptr<FilterPlan>> create_heatwave_plan(const FilterArguments& arguments) {
-  JsonObjectReader& parameters = arguments.parameters;
-  const std::int64_t window_days = read_window_length(parameters, "window_days", 11);
-  HeatwaveSettings settings{
-      {parameters.get_in_range<double>("percentile", 0, 100).value_or(90),
-       read_window_length(parameters, "smoothing_days", 31)},
-      parameters.get_in_range<std::int64_t>("min_duration_days", 1, kMaxDayCount).value_or(5),
-      parameters.get_in_range<std::int64_t>("max_gap_days", 0, kMaxDayCount).value_or(2),
-      parameters.get_in_range<std::int64_t>("max_missing_days", 0, kMaxDayCount).value_or(20)};
-  const std::optional<DateBounds> baseline = read_baseline(parameters);
-  const std::vector<std::string> name = read_single_variable_name(parameters);
-  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+struct HeatwaveParameters {
+  std::int64_t window_days = 0;
+  /// Has only the members that are parameters.
+  HeatwaveSettings settings;
+  std::optional<DateBounds> baseline;
+  std::vector<std::string> variable_names;
+};
 
-  Schema schema = arguments.input_schema;
-  NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'marine_heatwave'"));
-  NEARCUT_ASSIGN_OR_RETURN(settings.variable_index, select_single_variable(schema, name));
-  NEARCUT_ASSIGN_OR_RETURN(const IndexRange baseline_steps,
-                           find_baseline_steps(schema.grid, baseline));
-  NEARCUT_ASSIGN_OR_RETURN(
-      settings.days,
-      number_days(schema.grid, std::max(settings.max_gap_days, settings.max_missing_days)));
-  settings.column_type = schema.variables[settings.variable_index].column_type;
-  settings.phases = compute_phases(schema.grid, PeriodUnit::day);
-  settings.thresholds.blocks =
-      BaselineBlocks(settings.phases, get_cycle_length(schema.grid.calendar, PeriodUnit::day),
-                     baseline_steps, window_days, get_element_bytes(settings.column_type));
-
-  StreamVariable flag = make_related_variable(schema.variables[settings.variable_index], "heatwave",
-                                              "marine heatwave days", "1");
+Result<std::size_t> bind_heatwave(const HeatwaveParameters& parameters, Schema& schema) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::size_t index,
+                           select_single_variable(schema, parameters.variable_names));
+  StreamVariable flag =
+      make_related_variable(schema.variables[index], "heatwave", "marine heatwave days", "1");
   flag.column_type = flag.output_type = DataType::int8;
   flag.fill_value = -INT8_MAX;
   flag.is_output = true;
   schema.variables = {flag};
+  return index;
+}
+
+FilterPlanResult create_heatwave_plan(const HeatwaveParameters& parameters,
+                                      const FilterArguments& arguments) {
+  HeatwaveSettings settings = parameters.settings;
+  Schema schema = arguments.input_schema;
+  NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'marine_heatwave'"));
+  NEARCUT_ASSIGN_OR_RETURN(settings.variable_index, bind_heatwave(parameters, schema));
+  NEARCUT_ASSIGN_OR_RETURN(const IndexRange baseline_steps,
+                           find_baseline_steps(schema.grid, parameters.baseline));
+  NEARCUT_ASSIGN_OR_RETURN(
+      settings.days,
+      number_days(schema.grid, std::max(settings.max_gap_days, settings.max_missing_days)));
+  settings.column_type = arguments.input_schema.variables[settings.variable_index].column_type;
+  settings.phases = compute_phases(schema.grid, PeriodUnit::day);
+  settings.thresholds.blocks = BaselineBlocks(
+      settings.phases, get_cycle_length(schema.grid.calendar, PeriodUnit::day), baseline_steps,
+      parameters.window_days, get_element_bytes(settings.column_type));
   std::ranges::fill(schema.time_boundaries, Boundary::none);
+
+  NormalForm& form = arguments.normal_form;
+  form.add_values("variable", settings.variable_index);
+  form.add_values("thresholds", settings.thresholds.percentile, parameters.window_days,
+                  settings.thresholds.smoothing_days);
+  form.add_values("days", settings.min_duration_days, settings.max_gap_days,
+                  settings.max_missing_days);
+  write_baseline(schema.grid, baseline_steps, form);
   return std::make_unique<HeatwavePlan>(std::move(schema), std::move(settings));
+}
+
+LogicalFilter parse_heatwave(JsonObjectReader& reader) {
+  const HeatwaveParameters parameters{
+      read_window_length(reader, "window_days", 11),
+      {{reader.get_in_range<double>("percentile", 0, 100).value_or(90),
+        read_window_length(reader, "smoothing_days", 31)},
+       reader.get_in_range<std::int64_t>("min_duration_days", 1, kMaxDayCount).value_or(5),
+       reader.get_in_range<std::int64_t>("max_gap_days", 0, kMaxDayCount).value_or(2),
+       reader.get_in_range<std::int64_t>("max_missing_days", 0, kMaxDayCount).value_or(20)},
+      read_baseline(reader),
+      read_single_variable_name(reader)};
+  return make_logical_filter({.referenced_names = parameters.variable_names,
+                              .baseline = parameters.baseline,
+                              .has_baseline = true},
+                             parameters, create_heatwave_plan, bind_heatwave);
 }
 
 }  // namespace
 
-FilterDefinition define_marine_heatwave_filter() {
-  return {.name = "marine_heatwave",
-          .create_plan = create_heatwave_plan,
-          .get_referenced_variables = read_single_variable_name,
-          .has_baseline = true};
-}
+FilterDefinition define_marine_heatwave_filter() { return {"marine_heatwave", parse_heatwave}; }
 
 }  // namespace nearcut

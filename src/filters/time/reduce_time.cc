@@ -139,76 +139,118 @@ std::vector<MinimumCoverage> compute_coverages(const TimeReduction& reduction,
   return coverages;
 }
 
-/// Completes `reduction`, which has its variables, statistics and covariates.
-Result<std::unique_ptr<FilterPlan>> plan_reduction(const FilterArguments& arguments,
-                                                   const GroupingParameters& parameters,
-                                                   TimeReduction reduction) {
-  const Schema& input = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(GroupedTime grouped, group_steps(input.grid, parameters));
-  reduction.groups = std::move(grouped.groups);
-  ReductionDescription description{grouped.axis.name};
-  if (parameters.has_duration_weights) {
-    NEARCUT_RETURN_IF_ERROR(check_time_axis(input.grid, "weights='duration'"));
-    NEARCUT_ASSIGN_OR_RETURN(reduction.step_weights, compute_step_durations(arguments));
-    description = {grouped.axis.name, "duration", "day"};
-  }
-  NEARCUT_ASSIGN_OR_RETURN(const auto absent_counts,
-                           count_absent_steps(arguments, parameters, reduction.groups));
-  reduction.coverages =
-      compute_coverages(reduction, input.grid.time->size(), absent_counts, parameters);
+struct ReductionParameters {
+  std::vector<Statistic> statistics;
+  /// The result of read_pair_names() for a correlation, and otherwise empty.
+  std::vector<std::string> pair_names;
+  GroupingParameters grouping;
+};
 
-  Schema schema = input;
-  schema.grid.time = std::make_shared<Axis>(std::move(grouped.axis));
-  schema.time_boundaries = reduction.groups.map_step_boundaries(input.time_boundaries);
-  schema.variables.clear();
-  for (const std::size_t index : reduction.variable_indices) {
-    for (const Statistic& statistic : reduction.statistics) {
-      schema.variables.push_back(
-          describe_statistic(input.variables[index], statistic, description));
-      schema.variables.back().is_output |= reduction.covariate_index.has_value();
+/// Returns a reduction that has its variables and statistics.
+Result<TimeReduction> bind_reduction(const ReductionParameters& parameters, Schema& schema) {
+  TimeReduction reduction{.variable_indices = std::vector<std::size_t>(schema.variables.size()),
+                          .statistics = parameters.statistics};
+  std::iota(reduction.variable_indices.begin(), reduction.variable_indices.end(), 0);
+  std::span<const StreamVariable> sources = schema.variables;
+  std::optional<ColumnId> covariate_id;
+  if (!parameters.pair_names.empty()) {
+    NEARCUT_ASSIGN_OR_RETURN(const VariablePair pair, select_pair(schema, parameters.pair_names));
+    reduction.variable_indices = {pair.variable_index};
+    reduction.covariate_index = pair.other_index;
+    sources = sources.subspan(pair.variable_index, 1);
+    covariate_id = schema.variables[pair.other_index].id;
+  }
+  ReductionDescription description{schema.grid.time->name};
+  if (parameters.grouping.has_duration_weights) {
+    description = {schema.grid.time->name, "duration", "day"};
+  }
+  NEARCUT_ASSIGN_OR_RETURN(schema.variables,
+                           describe_statistics(sources, parameters.statistics, description));
+  for (StreamVariable& variable : schema.variables) {
+    if (covariate_id) {
+      variable.is_output = true;
+      variable.lineage.operand_ids.push_back(*covariate_id);
     }
   }
+  return reduction;
+}
+
+void write_normal_forms(const GroupingParameters& parameters, const TimeReduction& reduction,
+                        std::span<const double> absent_counts, const FilterArguments& arguments) {
+  NormalForm& form = arguments.normal_form;
+  form.add_list("variables", reduction.variable_indices);
+  if (reduction.covariate_index) {
+    form.add_values("other", *reduction.covariate_index);
+  }
+  write_statistics(reduction.statistics, form);
+  if (parameters.resample_unit) {
+    form.add_values("resample", *parameters.resample_unit);
+  }
+  form.add_values("group_by", parameters.group_unit);
+  form.add_values("duration_weights", parameters.has_duration_weights);
+  form.add_values("min_coverage", parameters.min_valid_fraction, parameters.min_count);
+  arguments.selection_form.add_list("weights", reduction.step_weights);
+  arguments.selection_form.add_list("absent_steps", absent_counts);
+}
+
+FilterPlanResult create_reduction_plan(const ReductionParameters& parameters,
+                                       const FilterArguments& arguments) {
+  const Schema& input = arguments.input_schema;
+  const GroupingParameters& grouping = parameters.grouping;
+  const bool has_trend =
+      std::ranges::count(parameters.statistics, Moment::slope, &Statistic::moment) != 0;
+  if (has_trend) {
+    NEARCUT_RETURN_IF_ERROR(check_time_axis(input.grid, "statistic 'trend'"));
+  }
+  NEARCUT_ASSIGN_OR_RETURN(GroupedTime grouped, group_steps(input.grid, grouping));
+  Schema schema = input;
+  schema.grid.time = std::make_shared<Axis>(std::move(grouped.axis));
+  NEARCUT_ASSIGN_OR_RETURN(TimeReduction reduction, bind_reduction(parameters, schema));
+  reduction.groups = std::move(grouped.groups);
+  if (has_trend) {
+    reduction.step_covariates = compute_elapsed_years(input.grid);
+  }
+  if (grouping.has_duration_weights) {
+    NEARCUT_RETURN_IF_ERROR(check_time_axis(input.grid, "weights='duration'"));
+    NEARCUT_ASSIGN_OR_RETURN(reduction.step_weights, compute_step_durations(arguments));
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto absent_counts,
+                           count_absent_steps(arguments, grouping, reduction.groups));
+  reduction.coverages =
+      compute_coverages(reduction, input.grid.time->size(), absent_counts, grouping);
+  schema.time_boundaries = reduction.groups.map_step_boundaries(input.time_boundaries);
+  write_normal_forms(grouping, reduction, absent_counts, arguments);
   return create_time_reducer_plan(input, std::move(schema), std::move(reduction));
 }
 
-Result<std::unique_ptr<FilterPlan>> create_reduce_time_plan(const FilterArguments& arguments) {
-  const Schema& input = arguments.input_schema;
-  TimeReduction reduction{.variable_indices = std::vector<std::size_t>(input.variables.size()),
-                          .statistics = read_statistics(arguments.parameters, ReducedDomain::time)};
-  std::iota(reduction.variable_indices.begin(), reduction.variable_indices.end(), 0);
-  const GroupingParameters parameters = read_grouping_parameters(arguments.parameters);
-  for (const Statistic& statistic : reduction.statistics) {
-    if (statistic.percentile && parameters.has_duration_weights) {
-      arguments.parameters.record_error(fmt::format(
+LogicalFilter parse_reduce_time(JsonObjectReader& reader) {
+  const ReductionParameters parameters{.statistics = read_statistics(reader, ReducedDomain::time),
+                                       .grouping = read_grouping_parameters(reader)};
+  for (const Statistic& statistic : parameters.statistics) {
+    if (statistic.percentile && parameters.grouping.has_duration_weights) {
+      reader.record_error(fmt::format(
           "statistic '{}' needs weights='equal', but weights='duration'", statistic.name));
     }
-    if (statistic.moment == Moment::slope) {
-      NEARCUT_RETURN_IF_ERROR(check_time_axis(input.grid, "statistic 'trend'"));
-      reduction.step_covariates = compute_elapsed_years(input.grid);
-    }
   }
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
-  return plan_reduction(arguments, parameters, std::move(reduction));
+  const bool averages_values = std::ranges::any_of(parameters.statistics, &Statistic::is_average);
+  return make_logical_filter({.traits = {.averages_values = averages_values}}, parameters,
+                             create_reduction_plan, bind_reduction);
 }
 
-Result<std::unique_ptr<FilterPlan>> create_correlation_plan(const FilterArguments& arguments) {
-  const std::vector<std::string> names = read_pair_names(arguments.parameters);
-  const GroupingParameters parameters = read_grouping_parameters(arguments.parameters);
-  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
-  NEARCUT_ASSIGN_OR_RETURN(const VariablePair pair, select_pair(arguments.input_schema, names));
-  return plan_reduction(
-      arguments, parameters,
-      {.variable_indices = {pair.variable_index},
-       .statistics = {{"correlation", Moment::correlation}, {"count", Moment::count}},
-       .covariate_index = pair.other_index});
+LogicalFilter parse_correlation(JsonObjectReader& reader) {
+  const ReductionParameters parameters{
+      {{"correlation", Moment::correlation}, {"count", Moment::count}},
+      read_pair_names(reader),
+      read_grouping_parameters(reader)};
+  return make_logical_filter({.traits = {.operand_units = OperandUnits::irrelevant},
+                              .referenced_names = parameters.pair_names},
+                             parameters, create_reduction_plan, bind_reduction);
 }
 
 }  // namespace
 
-FilterDefinition define_reduce_time_filter() { return {"reduce_time", create_reduce_time_plan}; }
+FilterDefinition define_reduce_time_filter() { return {"reduce_time", parse_reduce_time}; }
 
-FilterDefinition define_correlation_filter() {
-  return {"correlation", create_correlation_plan, read_pair_names};
-}
+FilterDefinition define_correlation_filter() { return {"correlation", parse_correlation}; }
 
 }  // namespace nearcut

@@ -187,15 +187,31 @@ void join_short_segments(std::int64_t window_length, std::vector<Boundary>& boun
   }
 }
 
-Result<std::unique_ptr<FilterPlan>> create_rolling_mean_plan(const FilterArguments& arguments) {
-  JsonObjectReader& parameters = arguments.parameters;
+struct RollingParameters {
+  std::int64_t length = 0;
+  std::int64_t min_count = 0;
+  bool is_centred = true;
+};
+
+Status bind_rolling_mean(const RollingParameters& parameters, Schema& schema) {
+  for (StreamVariable& variable : schema.variables) {
+    variable = make_averaged_variable(variable);
+    append_cell_method(
+        variable, fmt::format("time: mean ({} window of {} steps)",
+                              parameters.is_centred ? "centred" : "trailing", parameters.length));
+  }
+  return {};
+}
+
+FilterPlanResult create_rolling_mean_plan(const RollingParameters& parameters,
+                                          const FilterArguments& arguments) {
   Schema schema = arguments.input_schema;
   NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'rolling_mean'"));
   constexpr std::int64_t kMaxAbsentStepCount = 100000;
   const Cadence cadence(arguments);
   NEARCUT_RETURN_IF_ERROR(cadence.check_periods("filter 'rolling_mean'"));
   const std::int64_t step_count = schema.grid.time->size();
-  RollingWindow window{.length = parameters.get_required<std::int64_t>("window"), .positions = {0}};
+  RollingWindow window{.length = parameters.length, .positions = {0}};
   const auto max_distance =
       std::clamp<std::int64_t>(window.length, 1, step_count + kMaxAbsentStepCount);
   for (std::int64_t step = 1; step < step_count; ++step) {
@@ -205,26 +221,31 @@ Result<std::unique_ptr<FilterPlan>> create_rolling_mean_plan(const FilterArgumen
   if (const std::int64_t max_length =
           std::min(window.positions.back() + 1, step_count + kMaxAbsentStepCount);
       window.length < 1 || window.length > max_length) {
-    parameters.record_error(fmt::format(
-        "'window' is {}; expected 1 to {}, the number of time steps", window.length, max_length));
+    return make_error(
+        ErrorCode::invalid_argument,
+        "filter 'rolling_mean': 'window' is {}; expected 1 to {}, the number of time steps",
+        window.length, max_length);
   }
-  window.min_count =
-      parameters.get_in_range<std::int64_t>("min_count", 1, window.length).value_or(window.length);
-  const bool is_centred = parameters.get_optional<bool>("center").value_or(true);
-  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
-
-  window.lead = is_centred ? (window.length - 1) / 2 : 0;
-  for (StreamVariable& variable : schema.variables) {
-    variable = make_computed_variable(variable);
-    append_cell_method(variable, fmt::format("time: mean ({} window of {} steps)",
-                                             is_centred ? "centred" : "trailing", window.length));
-  }
+  window.min_count = parameters.min_count;
+  window.lead = parameters.is_centred ? (window.length - 1) / 2 : 0;
+  NEARCUT_RETURN_IF_ERROR(bind_rolling_mean(parameters, schema));
   join_short_segments(window.length, schema.time_boundaries);
+  arguments.normal_form.add_values("window", window.length, window.lead, window.min_count);
+  arguments.selection_form.add_list("positions", window.positions);
   return std::make_unique<RollingMeanPlan>(std::move(schema), std::move(window));
+}
+
+LogicalFilter parse_rolling_mean(JsonObjectReader& reader) {
+  const auto length = reader.get_required<std::int64_t>("window");
+  const RollingParameters parameters{
+      length, reader.get_in_range<std::int64_t>("min_count", 1, length).value_or(length),
+      reader.get_optional<bool>("center").value_or(true)};
+  return make_logical_filter({.traits = {.averages_values = true}}, parameters,
+                             create_rolling_mean_plan, bind_rolling_mean);
 }
 
 }  // namespace
 
-FilterDefinition define_rolling_mean_filter() { return {"rolling_mean", create_rolling_mean_plan}; }
+FilterDefinition define_rolling_mean_filter() { return {"rolling_mean", parse_rolling_mean}; }
 
 }  // namespace nearcut

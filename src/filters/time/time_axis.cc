@@ -74,6 +74,12 @@ std::int64_t count_steps_before(const Axis& time, double time_value) {
 
 Result<std::vector<double>> compute_step_durations(const FilterArguments& arguments) {
   const Axis& time = *arguments.input_schema.grid.time;
+  if (time.has_ambiguous_durations) {
+    return make_error(ErrorCode::invalid_argument,
+                      "weights='duration': the dataset's time bounds may be the first and last "
+                      "samples of each step instead of its whole period; ingest it with "
+                      "--step-period day, month, year or bounds");
+  }
   std::vector<double> durations(time.size());
   if (!time.lower_bounds.empty() &&
       std::ranges::equal(time.lower_bounds, time.upper_bounds, std::less())) {
@@ -128,6 +134,11 @@ Result<IndexRange> find_baseline_steps(const Grid& grid,
     return make_error(selection.error().code, "invalid 'baseline': {}", selection.error().message);
   }
   return selection->time;
+}
+
+void write_baseline(const Grid& grid, IndexRange steps, NormalForm& form) {
+  form.add_values("baseline", grid.time->values[steps.begin], grid.time->values[steps.end - 1],
+                  steps.size());
 }
 
 Status check_baseline_extent(const Grid& dataset_grid, const DateBounds& baseline) {

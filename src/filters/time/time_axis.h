@@ -27,8 +27,6 @@ namespace nearcut {
 /// Returns the years from the midpoint of the first time step to that of each step.
 [[nodiscard]] std::vector<double> compute_elapsed_years(const Grid& grid);
 
-using DateBounds = std::array<std::string, 2>;
-
 /// Reads a date or a pair of dates. A year may be written as a number.
 [[nodiscard]] std::optional<DateBounds> read_date_bounds(JsonObjectReader& reader,
                                                          std::string_view key);
@@ -40,6 +38,9 @@ using DateBounds = std::array<std::string, 2>;
 /// Returns the time steps within `baseline`, or all steps without one.
 [[nodiscard]] Result<IndexRange> find_baseline_steps(const Grid& grid,
                                                      const std::optional<DateBounds>& baseline);
+
+/// Adds the times of the first and the last of `steps`, and their number.
+void write_baseline(const Grid& grid, IndexRange steps, NormalForm& form);
 
 /// Returns ErrorCode::invalid_argument, stating the extent of `dataset_grid`, unless its steps
 /// reach into the periods of both dates of `baseline`, and into its first, its last and most of its
