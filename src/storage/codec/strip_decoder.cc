@@ -1,8 +1,8 @@
 #include "storage/codec/strip_decoder.h"
 
 #include "storage/codec/chunk_values.h"
+#include "storage/codec/difference_reader.h"
 #include "storage/codec/strip_dispatch.h"
-#include "storage/codec/strip_streams.h"
 
 namespace nearcut::strips {
 namespace {
@@ -11,8 +11,7 @@ namespace {
 template <typename T>
 class WindowWriter {
  public:
-  static constexpr std::size_t kMaxRowCount =
-      ResidualReader<PortableKernels, Residual<T>>::kMaxReadCount / kStripWidth;
+  static constexpr std::size_t kMaxRowCount = DifferenceReader<PortableKernels, T>::kMaxRowCount;
 
   /// With `is_overlay`, only valid cells are written.
   WindowWriter(const Window& window, T* destination, std::size_t row_stride,
@@ -35,7 +34,7 @@ class WindowWriter {
                    ? nullptr
                    : destination_ + (first_row - window_.rows.begin) * row_stride +
                          (columns.begin - window_.columns.begin);
-    const bool is_whole = cells != nullptr && columns.size() == kStripWidth && !is_overlay_;
+    const bool is_whole = cells != nullptr && columns.size() == kStripWidth;
     write_rows(is_whole ? cells : whole_rows_, is_whole ? row_stride : kStripWidth);
     if (is_whole || cells == nullptr) {
       return;
@@ -66,88 +65,28 @@ class WindowWriter {
 };
 
 template <typename Kernels, typename T>
-bool decode_differences(BinaryDecoder body, const FrameHeader header, const Window& window,
-                        WindowWriter<T>& writer, Word* validity, Word* upper_validity) {
-  using R = Residual<T>;
-  // The position of a strip's residuals depends on all rows of the earlier strips.
-  const Window counted_cells{
-      {0, window.get_end_strip() == 1 ? window.rows.end : header.last_row + 1},
-      {0, window.columns.end}};
-  std::ignore = body.read_number<Extremes<T>>();
-  T fill = 0;
-  Bitmap changes;
-  if (!read_validity<Kernels>(body, header, counted_cells, fill, validity) ||
-      (header.has_flag(kOmitsZeros) &&
-       !read_sparse_words<Kernels>(body, header, counted_cells, changes.words))) {
+bool decode_differences(ByteSpan frame, const Window& window, WindowWriter<T>& writer,
+                        Word* validity, const Word* upper_validity) {
+  DifferenceReader<Kernels, T> reader;
+  if (!reader.open_frame(frame, window, validity, upper_validity)) {
     return false;
   }
-  if (upper_validity != nullptr) {
-    const std::size_t end_word =
-        (window.get_end_strip() - 1) * header.get_row_count() + counted_cells.rows.end;
-#pragma omp simd
-    for (std::size_t index = 0; index < end_word; ++index) {
-      validity[index] &= ~upper_validity[index];
-      upper_validity[index] |= validity[index];
-    }
-  }
-  const Word* presence = header.has_flag(kOmitsZeros) ? changes.words : validity;
-  const bool omits_repeats = header.has_flag(kOmitsRepeats);
-  SparseResidualReader<Kernels, R> sparse_reader;
-  if (omits_repeats && !sparse_reader.read_bitmap(body, header)) {
-    return false;
-  }
-  const std::uint8_t* strip_bases = read_array(body, header.get_strip_count() * sizeof(T));
-  ResidualReader<Kernels, R> reader;
-  if (!reader.open_groups(body)) {
-    return false;
-  }
-  // The words of `presence` before `word_index` have `residual_index` set bits.
-  std::size_t word_index = 0;
-  std::size_t residual_index = 0;
   for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
-    const std::size_t first_word = strip * header.get_row_count();
-    residual_index +=
-        Kernels::count_set_bits(presence + word_index, (first_word - word_index) * sizeof(Word));
-    word_index = first_word;
-    alignas(64) R predictions[kStripWidth];
-    std::fill_n(predictions, kStripWidth, load_unaligned<T>(strip_bases + strip * sizeof(T)));
-    R last_difference = 0;
+    reader.start_strip(strip);
     for (std::int64_t row = 0; row < window.rows.end;) {
-      const std::size_t row_count = std::min<std::size_t>(
+      const DifferenceRows<T> rows = reader.read_rows(std::min<std::size_t>(
           WindowWriter<T>::kMaxRowCount,
-          (row < window.rows.begin ? window.rows.begin : window.rows.end) - row);
-      const std::size_t count =
-          Kernels::count_set_bits(presence + word_index, row_count * sizeof(Word));
-      const std::size_t first_stored =
-          omits_repeats ? sparse_reader.count_stored(residual_index) : residual_index;
-      const std::size_t stored_count =
-          omits_repeats ? sparse_reader.count_stored(residual_index + count) - first_stored : count;
-      R* residuals = reader.read_residuals(first_stored, stored_count);
-      if (residuals == nullptr) {
+          (row < window.rows.begin ? window.rows.begin : window.rows.end) - row));
+      if (rows.residuals == nullptr) {
         return false;
       }
-      if (omits_repeats) {
-        residuals = sparse_reader.insert_zeros({residuals, stored_count}, residual_index, count);
-      }
-      if (header.has_flag(kIsSecondOrder) && count > 0) {
-        Kernels::accumulate_residuals(residuals, count, last_difference);
-        last_difference = residuals[count - 1];
-      }
-      if (header.bit_count > 0) {
-#pragma omp simd
-        for (std::size_t index = 0; index < count; ++index) {
-          residuals[index] <<= header.bit_count;
-        }
-      }
-      const DifferenceRows<T> rows{
-          presence + word_index, validity + word_index, row_count, residuals, predictions, fill};
-      writer.template write_strip<Kernels>(strip, row, row_count, rows.validity,
-                                           [&](T* destination, std::size_t row_stride) {
-                                             Kernels::write_rows(rows, destination, row_stride);
-                                           });
-      row += static_cast<std::int64_t>(row_count);
-      word_index += row_count;
-      residual_index += count;
+      writer.template write_strip<Kernels>(
+          strip, row, rows.row_count, rows.validity, [&](T* destination, std::size_t row_stride) {
+            upper_validity != nullptr
+                ? Kernels::template write_rows<Missing::kept>(rows, destination, row_stride)
+                : Kernels::template write_rows<Missing::filled>(rows, destination, row_stride);
+          });
+      row += static_cast<std::int64_t>(rows.row_count);
     }
   }
   return true;
@@ -210,9 +149,10 @@ bool decode_levels(BinaryDecoder body, const FrameHeader header, const Window& w
 }
 
 template <typename T>
-bool decode_typed_window(BinaryDecoder body, const FrameHeader& header, const Window& window,
-                         T* destination, std::size_t row_stride, Word* validity,
-                         Word* upper_validity) {
+bool decode_typed_window(ByteSpan frame, const Window& window, T* destination,
+                         std::size_t row_stride, Word* validity, const Word* upper_validity) {
+  BinaryDecoder body(frame);
+  const auto header = body.read_number<FrameHeader>();
   if (header.kind == FrameKind::raw) {
     const std::uint8_t* cells = read_array(body, header.get_cell_count() * sizeof(T));
     for (std::int64_t row = 0; row < window.rows.size() && !body.is_truncated(); ++row) {
@@ -232,18 +172,17 @@ bool decode_typed_window(BinaryDecoder body, const FrameHeader& header, const Wi
     }
   }
   return call_with_kernels([&]<typename Kernels>(Kernels) {
-    return decode_differences<Kernels>(body, header, window, writer, validity, upper_validity);
+    return decode_differences<Kernels>(frame, window, writer, validity, upper_validity);
   });
 }
 
 bool decode_untyped_window(ByteSpan frame, const Window& window, std::byte* destination,
-                           std::size_t row_stride, Word* validity, Word* upper_validity) {
-  BinaryDecoder body(frame);
-  const auto header = body.read_number<FrameHeader>();
+                           std::size_t row_stride, Word* validity, const Word* upper_validity) {
+  const auto header = BinaryDecoder(frame).read_number<FrameHeader>();
   bool is_valid = false;
   visit_element_size(header.element_bytes, [&]<typename T>(T) {
-    is_valid = decode_typed_window(body, header, window, reinterpret_cast<T*>(destination),
-                                   row_stride, validity, upper_validity);
+    is_valid = decode_typed_window(frame, window, reinterpret_cast<T*>(destination), row_stride,
+                                   validity, upper_validity);
   });
   return is_valid;
 }
@@ -274,8 +213,17 @@ bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
 bool overlay_window(ByteSpan frame, const Window& window, std::byte* destination,
                     std::size_t row_stride, Word* validity) {
   Bitmap lower_validity;
-  return decode_untyped_window(frame, window, destination, row_stride, lower_validity.words,
-                               validity);
+  if (!decode_untyped_window(frame, window, destination, row_stride, lower_validity.words,
+                             validity)) {
+    return false;
+  }
+  const std::size_t row_count = BinaryDecoder(frame).read_number<FrameHeader>().get_row_count();
+  const std::size_t end_word = (window.get_end_strip() - 1) * row_count + window.rows.end;
+#pragma omp simd
+  for (std::size_t index = window.get_first_strip() * row_count; index < end_word; ++index) {
+    validity[index] |= lower_validity.words[index];
+  }
+  return true;
 }
 
 std::optional<ValueSummary> read_value_summary(ByteSpan frame) {

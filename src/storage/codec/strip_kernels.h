@@ -40,6 +40,9 @@ struct DifferenceRows {
   T fill;
 };
 
+/// What becomes of the destination of a cell that is not valid. It may be read and written back.
+enum class Missing : bool { filled, kept };
+
 /// Consecutive rows of one strip of FrameKind::levels.
 struct LevelRows {
   const Word* validity;
@@ -124,7 +127,7 @@ struct PortableKernels {
   }
 
   /// Writes rows of exactly kStripWidth elements, `row_stride` elements apart.
-  template <typename T>
+  template <Missing kMissing, typename T>
   static void write_rows(const DifferenceRows<T> rows, T* destination, std::size_t row_stride) {
     const Residual<T>* residuals = rows.residuals;
     for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
@@ -136,6 +139,13 @@ struct PortableKernels {
         for (Word bits = rows.presence[row]; bits != 0; bits &= bits - 1) {
           rows.predictions[std::countr_zero(bits)] += *residuals++;
         }
+      }
+      if constexpr (kMissing == Missing::kept) {
+        for (Word bits = rows.validity[row]; bits != 0; bits &= bits - 1) {
+          const int x = std::countr_zero(bits);
+          destination[x] = rows.predictions[x];
+        }
+        continue;
       }
       std::copy_n(rows.predictions, kStripWidth, destination);
       for (Word bits = ~rows.validity[row]; bits != 0; bits &= bits - 1) {

@@ -71,7 +71,6 @@ inline constexpr GroupTables kGroupTables = [] {
 
 struct Avx2Kernels : PortableKernels {
   using PortableKernels::accumulate_residuals;
-  using PortableKernels::write_rows;
 
   [[NEARCUT_AVX2]] static __m128i load_64(const void* bytes) {
     return _mm_cvtsi64_si128(load_unaligned<std::int64_t>(bytes));
@@ -243,7 +242,7 @@ struct Avx2Kernels : PortableKernels {
     }
   }
 
-  template <bool kOmitsResiduals, typename T>
+  template <Missing kMissing, bool kOmitsResiduals, typename T>
   [[NEARCUT_AVX2]] static void expand_narrow_rows(const DifferenceRows<T> rows, T* destination,
                                                   std::size_t row_stride) {
     const std::uint16_t* residuals = rows.residuals;
@@ -257,8 +256,12 @@ struct Avx2Kernels : PortableKernels {
     Word last_validity = 0;
     for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
       const Word word = rows.presence[row];
+      if (kMissing == Missing::kept && (word | rows.validity[row]) == 0) {
+        continue;
+      }
       if constexpr (kOmitsResiduals) {
-        if ((word | (std::exchange(last_validity, rows.validity[row]) ^ rows.validity[row])) == 0) {
+        if (kMissing == Missing::filled &&
+            (word | (std::exchange(last_validity, rows.validity[row]) ^ rows.validity[row])) == 0) {
           store_narrow_row(cells[0], cells[1], destination);
           continue;
         }
@@ -282,9 +285,11 @@ struct Avx2Kernels : PortableKernels {
             _mm256_set_m128i(load_128(residuals + lower_count), load_128(residuals));
         residuals += lower_count + count_lanes(presence[offset + 1]);
         values[half] += reinterpret_cast<Lanes>(_mm256_shuffle_epi8(next, expansion));
-        cells[half] =
-            _mm256_blendv_epi8(reinterpret_cast<__m256i>(values[half]), fill,
-                               kOmitsResiduals ? load_expansion(validity + offset) : expansion);
+        cells[half] = _mm256_blendv_epi8(
+            reinterpret_cast<__m256i>(values[half]),
+            kMissing == Missing::filled ? fill
+                                        : load_widened<std::uint16_t>(destination + 16 * half),
+            kOmitsResiduals ? load_expansion(validity + offset) : expansion);
       }
       store_narrow_row(cells[0], cells[1], destination);
     }
@@ -292,32 +297,16 @@ struct Avx2Kernels : PortableKernels {
     store_256(reinterpret_cast<__m256i>(values[1]), rows.predictions + 16);
   }
 
-  template <typename T>
-  [[NEARCUT_AVX2]] static void write_narrow_rows(const DifferenceRows<T> rows, T* destination,
-                                                 std::size_t row_stride) {
-    if (rows.presence == rows.validity) {
-      expand_narrow_rows<false>(rows, destination, row_stride);
-    } else {
-      expand_narrow_rows<true>(rows, destination, row_stride);
-    }
-  }
-
-  [[NEARCUT_AVX2]] static void write_rows(const DifferenceRows<std::uint8_t> rows,
-                                          std::uint8_t* destination, std::size_t row_stride) {
-    write_narrow_rows(rows, destination, row_stride);
-  }
-
-  [[NEARCUT_AVX2]] static void write_rows(const DifferenceRows<std::uint16_t> rows,
-                                          std::uint16_t* destination, std::size_t row_stride) {
-    write_narrow_rows(rows, destination, row_stride);
-  }
-
-  [[NEARCUT_AVX2]] static void write_rows(const DifferenceRows<std::uint32_t> rows,
-                                          std::uint32_t* destination, std::size_t row_stride) {
+  template <Missing kMissing>
+  [[NEARCUT_AVX2]] static void write_wide_rows(const DifferenceRows<std::uint32_t> rows,
+                                               std::uint32_t* destination, std::size_t row_stride) {
     const std::uint32_t* residuals = rows.residuals;
     const __m256i fill = _mm256_set1_epi32(static_cast<std::int32_t>(rows.fill));
     for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
       const Word presence = rows.presence[row];
+      if (kMissing == Missing::kept && (presence | rows.validity[row]) == 0) {
+        continue;
+      }
       const __m256i validity = _mm256_set1_epi32(static_cast<std::int32_t>(rows.validity[row]));
 #pragma GCC unroll 4
       for (int x = 0; x < int{kStripWidth}; x += 8) {
@@ -329,9 +318,24 @@ struct Avx2Kernels : PortableKernels {
         const __m256i values = _mm256_add_epi32(load_256(rows.predictions + x), expanded);
         store_256(values, rows.predictions + x);
         const __m256i bits = _mm256_slli_epi32(_mm256_setr_epi32(1, 2, 4, 8, 16, 32, 64, 128), x);
-        store_256(_mm256_blendv_epi8(fill, values, _mm256_cmpeq_epi32(validity & bits, bits)),
+        store_256(_mm256_blendv_epi8(kMissing == Missing::filled ? fill : load_256(destination + x),
+                                     values, _mm256_cmpeq_epi32(validity & bits, bits)),
                   destination + x);
       }
+    }
+  }
+
+  template <Missing kMissing, typename T>
+  [[NEARCUT_AVX2]] static void write_rows(const DifferenceRows<T> rows, T* destination,
+                                          std::size_t row_stride) {
+    if constexpr (sizeof(T) == 8) {
+      PortableKernels::write_rows<kMissing>(rows, destination, row_stride);
+    } else if constexpr (sizeof(T) == 4) {
+      write_wide_rows<kMissing>(rows, destination, row_stride);
+    } else if (rows.presence == rows.validity) {
+      expand_narrow_rows<kMissing, false>(rows, destination, row_stride);
+    } else {
+      expand_narrow_rows<kMissing, true>(rows, destination, row_stride);
     }
   }
 

@@ -11,8 +11,6 @@ namespace nearcut::strips {
 
 /// Needs VBMI2. Earlier AVX-512 processors use Avx2Kernels.
 struct Avx512Kernels : Avx2Kernels {
-  using PortableKernels::write_rows;
-
   [[nodiscard]] static bool is_supported() {
     return __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vbmi2") &&
            __builtin_cpu_supports("avx512vpopcntdq");
@@ -106,81 +104,74 @@ struct Avx512Kernels : Avx2Kernels {
     return packed + kGroupTables.quarter_ends[descriptor][3];
   }
 
-  template <typename T>
-  [[NEARCUT_AVX512_VBMI2]] static void write_narrow_rows(const DifferenceRows<T> rows,
-                                                         T* destination, std::size_t row_stride) {
-    const std::uint16_t* residuals = rows.residuals;
-    __m512i values = _mm512_loadu_si512(rows.predictions);
+  /// Adds the next `residuals` to the lanes of `values` that `presence` selects, and consumes them.
+  template <typename R>
+  [[NEARCUT_AVX512_VBMI2]] static __m512i add_residuals(__m512i values, Word presence,
+                                                        const R*& residuals) {
+    const __m512i next = load_512(residuals);
+    residuals += _mm_popcnt_u64(presence);
+    if constexpr (sizeof(R) == 2) {
+      return _mm512_mask_add_epi16(values, presence, values,
+                                   _mm512_mask_expand_epi16(next, presence, next));
+    } else if constexpr (sizeof(R) == 4) {
+      return _mm512_mask_add_epi32(values, presence, values,
+                                   _mm512_mask_expand_epi32(next, presence, next));
+    } else {
+      return _mm512_mask_add_epi64(values, presence, values,
+                                   _mm512_mask_expand_epi64(next, presence, next));
+    }
+  }
+
+  /// Stores one vector of Residual<T>.
+  template <Missing kMissing, typename T>
+  [[NEARCUT_AVX512_VBMI2]] static void store_cells(__m512i values, Word validity, T fill,
+                                                   T* destination) {
+    if constexpr (sizeof(T) == 1) {
+      const __m256i bytes = _mm512_maskz_cvtepi16_epi8(UINT32_MAX, values);
+      kMissing == Missing::kept
+          ? _mm256_mask_storeu_epi8(destination, validity, bytes)
+          : store_256(_mm256_mask_mov_epi8(_mm256_set1_epi8(fill), validity, bytes), destination);
+    } else if constexpr (sizeof(T) == 2) {
+      kMissing == Missing::kept
+          ? _mm512_mask_storeu_epi16(destination, validity, values)
+          : _mm512_storeu_si512(destination,
+                                _mm512_mask_mov_epi16(_mm512_set1_epi16(fill), validity, values));
+    } else if constexpr (sizeof(T) == 4) {
+      kMissing == Missing::kept
+          ? _mm512_mask_storeu_epi32(destination, validity, values)
+          : _mm512_storeu_si512(destination,
+                                _mm512_mask_mov_epi32(_mm512_set1_epi32(fill), validity, values));
+    } else {
+      kMissing == Missing::kept
+          ? _mm512_mask_storeu_epi64(destination, validity, values)
+          : _mm512_storeu_si512(destination,
+                                _mm512_mask_mov_epi64(_mm512_set1_epi64(fill), validity, values));
+    }
+  }
+
+  template <Missing kMissing, typename T>
+  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<T> rows, T* destination,
+                                                  std::size_t row_stride) {
+    constexpr std::size_t kLaneCount = 64 / sizeof(Residual<T>);
+    constexpr Word kLaneBits = ~Word{0} >> (kStripWidth - kLaneCount);
+    const Residual<T>* residuals = rows.residuals;
+    __m512i values[kStripWidth / kLaneCount];
+    std::memcpy(values, rows.predictions, sizeof(values));
 #pragma GCC unroll 2
     for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
       const Word presence = rows.presence[row];
-      const __m512i next = load_512(residuals);
-      values = _mm512_mask_add_epi16(values, presence, values,
-                                     _mm512_mask_expand_epi16(next, presence, next));
-      residuals += _mm_popcnt_u64(presence);
-      const __m512i cells =
-          _mm512_mask_mov_epi16(_mm512_set1_epi16(rows.fill), rows.validity[row], values);
-      if constexpr (sizeof(T) == 1) {
-        store_256(_mm512_maskz_cvtepi16_epi8(UINT32_MAX, cells), destination);
-      } else {
-        _mm512_storeu_si512(destination, cells);
+      const Word validity = rows.validity[row];
+      if (kMissing == Missing::kept && (presence | validity) == 0) {
+        continue;
+      }
+#pragma GCC unroll 4
+      for (std::size_t x = 0; x < kStripWidth; x += kLaneCount) {
+        __m512i& part = values[x / kLaneCount];
+        part = add_residuals(part, presence >> x & kLaneBits, residuals);
+        store_cells<kMissing>(part, validity >> x, rows.fill, destination + x);
       }
     }
-    _mm512_storeu_si512(rows.predictions, values);
-  }
-
-  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint8_t> rows,
-                                                  std::uint8_t* destination,
-                                                  std::size_t row_stride) {
-    write_narrow_rows(rows, destination, row_stride);
-  }
-
-  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint16_t> rows,
-                                                  std::uint16_t* destination,
-                                                  std::size_t row_stride) {
-    write_narrow_rows(rows, destination, row_stride);
-  }
-
-  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint32_t> rows,
-                                                  std::uint32_t* destination,
-                                                  std::size_t row_stride) {
-    const std::uint32_t* residuals = rows.residuals;
-    const __m512i fill = _mm512_set1_epi32(static_cast<std::int32_t>(rows.fill));
-    __m512i values[] = {load_512(rows.predictions), load_512(rows.predictions + 16)};
-    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
-#pragma GCC unroll 2
-      for (std::size_t half = 0; half < 2; ++half) {
-        const __mmask16 presence = rows.presence[row] >> 16 * half;
-        const __m512i next = load_512(residuals);
-        values[half] = _mm512_mask_add_epi32(values[half], presence, values[half],
-                                             _mm512_mask_expand_epi32(next, presence, next));
-        residuals += _mm_popcnt_u64(presence);
-        _mm512_storeu_si512(
-            destination + 16 * half,
-            _mm512_mask_mov_epi32(fill, rows.validity[row] >> 16 * half, values[half]));
-      }
-    }
-    _mm512_storeu_si512(rows.predictions, values[0]);
-    _mm512_storeu_si512(rows.predictions + 16, values[1]);
-  }
-
-  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint64_t> rows,
-                                                  std::uint64_t* destination,
-                                                  std::size_t row_stride) {
-    const std::uint64_t* residuals = rows.residuals;
-    const __m512i fill = _mm512_set1_epi64(static_cast<std::int64_t>(rows.fill));
-    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
-      for (std::size_t x = 0; x < kStripWidth; x += 8) {
-        const __mmask8 presence = rows.presence[row] >> x;
-        const __m512i values =
-            _mm512_add_epi64(load_512(rows.predictions + x),
-                             _mm512_maskz_expand_epi64(presence, load_512(residuals)));
-        residuals += _mm_popcnt_u64(presence);
-        _mm512_storeu_si512(rows.predictions + x, values);
-        _mm512_storeu_si512(destination + x,
-                            _mm512_mask_mov_epi64(fill, rows.validity[row] >> x, values));
-      }
-    }
+    std::memcpy(rows.predictions, values, sizeof(values));
   }
 
   [[NEARCUT_AVX512_VBMI2]] static void write_levels(const LevelRows rows, std::uint8_t* destination,
