@@ -198,9 +198,9 @@ class Binder {
           })) {
         std::erase_if(schema.variables, std::not_fn(&StreamVariable::is_output));
       }
+      const bool has_input = !schema.variables.empty();
       if (const Status status = bind_filter(*filter, schema); !status) {
-        // A filter without input fails because of the query's "variables".
-        if (filter->default_ids.empty() && filter->logical.referenced_names.empty()) {
+        if (!has_input) {
           NEARCUT_RETURN_IF_ERROR(check_output_names());
         }
         return status;

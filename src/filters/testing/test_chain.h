@@ -62,6 +62,10 @@ class TestChain {
                                                       const Box& box = {},
                                                       const TestDataset* other = nullptr);
 
+  /// Takes planned `stages`, whose stream 0 is `box` of variables of `data`.
+  [[nodiscard]] static TestChain adopt_stages(const TestDataset& data, std::vector<Stage> stages,
+                                              const Box& box = {});
+
   [[nodiscard]] const FilterPlan& get_last_plan() const { return *stages_.back().plan; }
   [[nodiscard]] const Schema& get_schema() const { return get_last_plan().get_output_schema(); }
   [[nodiscard]] const StreamVariable& get_variable(const std::string& name) const;

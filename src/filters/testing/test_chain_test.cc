@@ -54,13 +54,18 @@ struct MemorySource final : BufferSource {
 
   void fill_column(const Buffer& buffer, std::int64_t level, std::size_t index,
                    void* values) const {
+    const std::vector<DatasetVariable>& stored = data.dataset.variables;
+    const std::vector<double>& stored_values =
+        data.values.at(std::ranges::find(stored, schema.variables[index].stored_variable->name,
+                                         &DatasetVariable::name) -
+                       stored.begin());
     visit_data_type(buffer.columns[index].type, [&]<typename T>(T) {
       // The padding holds NaN in floating-point columns.
       std::memset(values, 0xff, buffer.get_padded_cell_count() * sizeof(T));
       for (std::int64_t row = 0; row < buffer.lat.size(); ++row) {
         for (std::int64_t x = 0; x < buffer.lon.size(); ++x) {
           static_cast<T*>(values)[row * buffer.get_row_stride() + x] =
-              static_cast<T>(data.values[index].at(get_cell_index(
+              static_cast<T>(stored_values.at(get_cell_index(
                   data.dataset.grid, selection.time.begin + buffer.time_index,
                   selection.level.begin + level, selection.lat.begin + buffer.lat.begin + row,
                   selection.lon.begin + buffer.lon.begin + x)));
@@ -273,6 +278,15 @@ Result<TestChain> TestChain::create_chain(const TestDataset& data, const std::st
     EXPECT_EQ(std::ssize(schema.lat_boundaries), schema.grid.lat->size());
     EXPECT_EQ(std::ssize(schema.lon_boundaries), schema.grid.lon->size());
   }
+  return chain;
+}
+
+TestChain TestChain::adopt_stages(const TestDataset& data, std::vector<Stage> stages,
+                                  const Box& box) {
+  TestChain chain;
+  chain.data_ = std::make_shared<TestDataset>(data);
+  chain.selection_ = get_value(select_box(data.dataset.grid, box));
+  chain.stages_ = std::move(stages);
   return chain;
 }
 
