@@ -67,7 +67,8 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
   const auto cpu_time = get_cpu_time() + throttled_time_;
   WorkOutcome outcome{.statistics = status.map([&] { return std::move(statistics); }),
                       .cpu_nanoseconds = static_cast<std::uint64_t>(cpu_time.count()),
-                      .saved_output_bytes = saved_output_bytes_};
+                      .saved_output_bytes = saved_output_bytes_,
+                      .edge_partials = std::move(edge_partials_)};
   outcome.shared_bytes = scan_member_ != nullptr ? scan_member_->get_skipped_bytes() : 0;
   for (std::int64_t index = 0; index < std::ssize(plan.sources); ++index) {
     const ReadContext& context = read_contexts_[&plan.sources[index].scan];
@@ -165,6 +166,10 @@ Status RunningWork::write_frame(Block frame) {
         scheduler.handle_output_frame(work_id, std::move(frame));
       });
   return {};
+}
+
+void RunningWork::write_edge_partial(TaskId task, Block partial) {
+  edge_partials_.push_back({task, std::make_shared<Block>(pack_partial(std::move(partial)))});
 }
 
 Status RunningWork::yield_cpu() {

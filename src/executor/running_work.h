@@ -48,6 +48,7 @@ class RunningWork final : private WorkEnvironment {
     return std::move(root_partial_);
   }
   Status write_frame(Block frame) override;
+  void write_edge_partial(TaskId task, Block partial) override;
   Status yield_cpu() override;
 
   /// Holds the CPU permit during `function`, and converts its exceptions to errors.
@@ -70,6 +71,7 @@ class RunningWork final : private WorkEnvironment {
   /// Is set while work runs whose partial or result frames may be compressed.
   std::function<Block(Block)> compress_frame_;
   std::uint64_t saved_output_bytes_ = 0;
+  std::vector<EdgePartial> edge_partials_;
   std::shared_ptr<const Block> root_partial_;
   std::chrono::nanoseconds start_cpu_time_{};
   std::chrono::nanoseconds throttled_time_{};

@@ -30,6 +30,9 @@ class UnpinnedJob final : public JobDescription {
   std::int64_t get_task_count(std::int64_t segment_id) const override {
     return find_job()->get_task_count(segment_id);
   }
+  MergeTree build_merge_tree(std::int64_t segment_id) const override {
+    return find_job()->build_merge_tree(segment_id);
+  }
   TaskLocation locate_task(TaskId task) const override { return find_job()->locate_task(task); }
   std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override {
     return find_job()->list_run_segment_ids(task);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cmath>
 
+#include "filters/time/time_reducer.h"
 #include "grid/time_segments.h"
 #include "plan/result_encoder.h"
 #include "plan/segment_source.h"
@@ -23,12 +24,26 @@ std::uint64_t get_clock_nanoseconds() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
+/// Returns the output region of the merge stage for a result segment.
+Region get_merged_region(const QueryPlan& plan, std::int64_t segment_id) {
+  return get_segment_pipeline(plan, plan.get_result_region(segment_id)).output_region;
+}
+
+/// Returns the tasks whose partials `work` passes to WorkEnvironment::write_edge_partial().
+std::vector<TaskId> list_edge_outputs(const QueryPlan& plan, const Work& work) {
+  return work.input == WorkInput::root_partial || work.output == WorkOutput::cut_stream
+             ? std::vector<TaskId>()
+             : list_edge_tasks(plan, work.task.segment_id);
+}
+
 /// Returns the task stages that `work` runs, or those after the cut if it writes a cut stream.
 Pipeline get_work_pipeline(const QueryPlan& plan, const Work& work) {
-  Pipeline pipeline = get_task_pipeline(plan, work.task);
   if (work.input == WorkInput::root_partial) {
-    pipeline.stages = pipeline.stages.last(1);
-  } else if (work.input == WorkInput::cut_stream || work.output == WorkOutput::cut_stream) {
+    return {std::span(plan.stages).subspan(*plan.merge_stage_index, 1),
+            get_merged_region(plan, work.task.segment_id), /*input_window=*/Region()};
+  }
+  Pipeline pipeline = get_task_pipeline(plan, work.task);
+  if (work.input == WorkInput::cut_stream || work.output == WorkOutput::cut_stream) {
     pipeline.stages = pipeline.stages.subspan(work.cut_stream_index);
   }
   return pipeline;
@@ -124,16 +139,31 @@ std::size_t get_output_memory_bytes(const QueryPlan& plan, const Work& work) {
   if (work.output == WorkOutput::partial) {
     return get_block_capacity(plan.get_partial_bytes(work.task.segment_id));
   }
-  const Region result_region = plan.result_tiling.get_tile(work.task.segment_id);
+  const Region result_region = plan.get_result_region(work.task.segment_id);
   std::size_t memory_bytes = ResultEncoder::get_memory_bytes(plan, result_region);
   if (const auto root = get_root_pipeline(plan, result_region)) {
-    memory_bytes +=
-        root->get_memory_bytes() + MaterializedRegion::get_memory_bytes(
-                                       *root->stages.front().input_schema,
-                                       get_segment_pipeline(plan, result_region).output_region,
-                                       get_source_buffer_cells(*root));
+    memory_bytes += root->get_memory_bytes() + MaterializedRegion::get_memory_bytes(
+                                                   *root->stages.front().input_schema,
+                                                   get_merged_region(plan, work.task.segment_id),
+                                                   get_source_buffer_cells(*root));
   }
   return memory_bytes;
+}
+
+std::size_t get_edge_memory_bytes(const QueryPlan& plan, const Work& work,
+                                  const Pipeline& work_pipeline) {
+  std::size_t memory_bytes = 0;
+  std::size_t edge_bytes = 0;
+  for (const TaskId task : list_edge_outputs(plan, work)) {
+    edge_bytes = get_block_capacity(plan.get_partial_bytes(task.segment_id));
+    memory_bytes += edge_bytes;
+  }
+  if (memory_bytes > 0 && work.output == WorkOutput::partial) {
+    memory_bytes += get_block_capacity(
+        work_pipeline.stages.back().plan->get_partial_bytes(work_pipeline.output_region));
+  }
+  // The environment may pack a partial into a further block.
+  return memory_bytes + edge_bytes;
 }
 
 /// Times a source, yields the CPU before each of its buffers is processed, and frees it after the
@@ -197,6 +227,20 @@ class TimedSink : public BufferSink {
   WorkStatistics& statistics_;
 };
 
+/// Drops the periods of edge partials, which are incomplete.
+class PeriodSelector : public BufferSink {
+ public:
+  PeriodSelector(BufferSink& sink, IndexRange periods) : sink_(sink), periods_(periods) {}
+
+  Status write_buffer(const Buffer& buffer) override {
+    return periods_.contains(buffer.time_index) ? sink_.write_buffer(buffer) : Status();
+  }
+
+ private:
+  BufferSink& sink_;
+  IndexRange periods_;
+};
+
 class WorkRunner {
  public:
   WorkRunner(const QueryPlan& plan, const Work& work, WorkEnvironment& environment,
@@ -205,7 +249,8 @@ class WorkRunner {
         work_(work),
         environment_(environment),
         member_(member),
-        pipeline_(get_work_pipeline(plan, work)) {
+        pipeline_(get_work_pipeline(plan, work)),
+        edge_tasks_(list_edge_outputs(plan, work)) {
     statistics_.stages.resize(plan.stages.size());
     attach_statistics(pipeline_);
   }
@@ -278,8 +323,24 @@ class WorkRunner {
       NEARCUT_ASSIGN_OR_RETURN(auto partial, environment_.read_root_partial());
       return pipeline_.finalize_partial(std::move(partial), sink);
     }
+    if (!edge_tasks_.empty()) {
+      pipeline_.observe_partial = [this](ByteSpan partial) { write_edge_partials(partial); };
+    }
+    PeriodSelector selector(sink, get_merged_region(plan_, work_.task.segment_id).time);
     return run_with_source(
-        [&](BufferSource& source) { return pipeline_.run(source, sink, yield_cpu_); });
+        [&](BufferSource& source) { return pipeline_.run(source, selector, yield_cpu_); });
+  }
+
+  /// `partial` is that of the whole pipeline.
+  Block extract_partial(ByteSpan partial, std::int64_t segment_id) const {
+    return find_time_reduction(plan_)->extract_partial(pipeline_.output_region, partial,
+                                                       plan_.get_result_region(segment_id).time);
+  }
+
+  void write_edge_partials(ByteSpan partial) {
+    for (const TaskId task : edge_tasks_) {
+      environment_.write_edge_partial(task, extract_partial(partial, task.segment_id));
+    }
   }
 
   Status run_producer_stages(BufferSource& source, BufferSink& sink) {
@@ -307,13 +368,17 @@ class WorkRunner {
       return pipeline_.compute_partial(source, yield_cpu_);
     };
     NEARCUT_ASSIGN_OR_RETURN(Block partial, run_with_source(compute_partial));
+    if (!edge_tasks_.empty()) {
+      write_edge_partials(partial.get_bytes());
+      partial = extract_partial(partial.get_bytes(), work_.task.segment_id);
+    }
     return write_frame_(std::move(partial));
   }
 
   Status write_result() {
     ResultEncoder encoder(plan_, work_.task.segment_id, write_frame_);
     TimedSink sink(encoder, statistics_);
-    auto root = get_root_pipeline(plan_, plan_.result_tiling.get_tile(work_.task.segment_id));
+    auto root = get_root_pipeline(plan_, plan_.get_result_region(work_.task.segment_id));
     NEARCUT_RETURN_IF_ERROR(root ? run_through_root_stages(*root, sink) : run_task_stages(sink));
     return encoder.finish();
   }
@@ -322,8 +387,8 @@ class WorkRunner {
   Status run_through_root_stages(Pipeline& root, BufferSink& sink) {
     const Stage& first_stage = root.stages.front();
     auto merged = std::make_unique<MaterializedRegion>(
-        *first_stage.input_schema, first_stage.input_columns, pipeline_.output_region,
-        get_source_buffer_cells(root));
+        *first_stage.input_schema, first_stage.input_columns,
+        get_merged_region(plan_, work_.task.segment_id), get_source_buffer_cells(root));
     NEARCUT_RETURN_IF_ERROR(run_task_stages(*merged));
     attach_statistics(root);
     MonitoredSource monitored_source(std::move(merged), root, environment_, statistics_);
@@ -335,6 +400,7 @@ class WorkRunner {
   WorkEnvironment& environment_;
   ScanMember* const member_;
   Pipeline pipeline_;
+  const std::vector<TaskId> edge_tasks_;
   WorkStatistics statistics_;
   const Pipeline::YieldFunction yield_cpu_ = [this] { return environment_.yield_cpu(); };
   const FrameWriter write_frame_ = [this](Block frame) {
@@ -352,7 +418,7 @@ std::size_t get_work_memory_bytes(const QueryPlan& plan, const Work& work) {
       get_input_memory_bytes(plan, work, get_input_pipeline(plan, work, pipeline));
   const std::size_t output_bytes = get_output_memory_bytes(plan, work);
   // A partial is allocated after the source is freed.
-  return sizeof(Pipeline) + filter_bytes +
+  return sizeof(Pipeline) + filter_bytes + get_edge_memory_bytes(plan, work, pipeline) +
          (work.output == WorkOutput::partial ? std::max(input_bytes, output_bytes)
                                              : input_bytes + output_bytes);
 }
@@ -369,7 +435,7 @@ Result<WorkStatistics> run_shared_work(const QueryPlan& plan, const Work& work,
 
 Status merge_partials(const QueryPlan& plan, std::int64_t segment_id, MutableByteSpan left,
                       ByteSpan right) {
-  const Pipeline pipeline = get_segment_pipeline(plan, plan.result_tiling.get_tile(segment_id));
+  const Pipeline pipeline = get_segment_pipeline(plan, plan.get_result_region(segment_id));
   const FilterPlan& reducer = *pipeline.stages.back().plan;
   const std::size_t expected_bytes = reducer.get_partial_bytes(pipeline.output_region);
   if (left.size() != expected_bytes || right.size() != expected_bytes) {

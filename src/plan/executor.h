@@ -55,6 +55,9 @@ class WorkEnvironment {
     return std::make_shared<const Block>(std::move(frame));
   }
   [[nodiscard]] virtual Status write_frame(Block frame) = 0;
+  /// Receives the partial of one of list_edge_tasks(), before the work's first frame. Must not
+  /// block. The partial counts as the work's memory until the work ends.
+  virtual void write_edge_partial(TaskId /*task*/, Block /*partial*/) {}
   /// The point of preemption and cancellation, called for each buffer of every stream.
   [[nodiscard]] virtual Status yield_cpu() = 0;
 };

@@ -4,13 +4,10 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
-#include <cstring>
-#include <deque>
-
 #include "plan/executor.h"
 #include "plan/sources.h"
+#include "plan/test_execution.h"
 #include "plan/work_regions.h"
-#include "storage/synthetic_dataset.h"
 
 namespace nearcut {
 namespace {
@@ -23,15 +20,6 @@ constexpr std::string_view kMask = R"({"name": "mask", "keep": "quality_level >=
 constexpr std::string_view kRegrid = R"({"name": "regrid", "resolution": 7.2})";
 constexpr std::string_view kReduce = R"({"name": "reduce_time", "statistics": ["mean", "std"]})";
 
-PlanCatalog make_catalog(std::int64_t day_count, double resolution,
-                         std::optional<BlockShape> shape) {
-  Dataset dataset = describe_synthetic_dataset(day_count, resolution, /*seed=*/1, shape).value();
-  dataset.name = "sst";
-  return {[shared = std::make_shared<const Dataset>(dataset)](const std::string&, auto) {
-    return shared;
-  }};
-}
-
 PlanCatalog make_small_catalog() { return make_catalog(20, 2, BlockShape{2, 31, 67}); }
 
 std::string make_query(const std::vector<std::string_view>& filters) {
@@ -41,104 +29,6 @@ std::string make_query(const std::vector<std::string_view>& filters) {
   }
   return fmt::format(R"({{"dataset": "sst", "box": {{"lon": [101, 461]}}, "filters": [{}]}})",
                      list);
-}
-
-class SyntheticReader : public RegionReader {
- public:
-  explicit SyntheticReader(const ScanRequest& scan) : field_{1, scan.dataset->grid.lat->size()} {}
-
-  Status open_region(const Region& region) override {
-    lon_ = region.lon;
-    return {};
-  }
-
-  Status read_rows(std::int64_t time_index, IndexRange lat,
-                   std::span<std::byte* const> destinations) override {
-    std::vector<std::int8_t> unread_quality_levels(get_row_stride(lon_.size()));
-    for (std::int64_t row = lat.begin; row < lat.end; ++row) {
-      for (std::int64_t x = 0; x < lon_.size();) {
-        const std::int64_t first = wrap_index(lon_.begin + x, 2 * field_.lat_count);
-        const IndexRange lon{first, std::min(first + lon_.size() - x, 2 * field_.lat_count)};
-        const std::int64_t cell = (row - lat.begin) * get_row_stride(lon_.size()) + x;
-        generate_synthetic_cells(field_, {{time_index, time_index + 1}, 0, {row, row + 1}, lon},
-                                 reinterpret_cast<std::int16_t*>(destinations[0]) + cell,
-                                 destinations.size() > 1
-                                     ? reinterpret_cast<std::int8_t*>(destinations[1]) + cell
-                                     : unread_quality_levels.data());
-        x += lon.size();
-      }
-    }
-    return {};
-  }
-
- private:
-  SyntheticField field_;
-  IndexRange lon_;
-};
-
-using Frames = std::deque<std::string>;
-
-/// Keeps frames outside the block pool, so that the pool's peak is that of the work.
-struct LocalEnvironment : WorkEnvironment {
-  Result<std::unique_ptr<RegionReader>> create_reader(const ScanRequest& scan) override {
-    return std::make_unique<SyntheticReader>(scan);
-  }
-  Result<Block> read_frame() override {
-    Block frame = copy_to_block(as_byte_span(input.at(0)));
-    input.pop_front();
-    return frame;
-  }
-  Status write_frame(Block frame) override {
-    output.emplace_back(as_string_view(frame.get_bytes()));
-    return yield_cpu();
-  }
-  Status yield_cpu() override {
-    peak_bytes = std::max(peak_bytes, get_live_block_bytes());
-    return {};
-  }
-
-  Frames input;
-  Frames output;
-  std::size_t peak_bytes = 0;
-};
-
-Frames run_within_declared_memory(const QueryPlan& plan, const Work& work, Frames input = {}) {
-  LocalEnvironment environment;
-  environment.input = std::move(input);
-  const auto statistics = run_work(plan, work, environment);
-  EXPECT_TRUE(statistics.has_value()) << statistics.error().message;
-  EXPECT_TRUE(environment.input.empty());
-  EXPECT_LE(environment.peak_bytes, get_work_memory_bytes(plan, work));
-  return environment.output;
-}
-
-Frames run_task(const QueryPlan& plan, TaskId task, WorkOutput output, std::size_t cut_index) {
-  if (cut_index == 0) {
-    return run_within_declared_memory(plan, {task, WorkInput::segments, output});
-  }
-  return run_within_declared_memory(
-      plan, {task, WorkInput::cut_stream, output, cut_index},
-      run_within_declared_memory(plan,
-                                 {task, WorkInput::segments, WorkOutput::cut_stream, cut_index}));
-}
-
-Frames compute_result_segment(const QueryPlan& plan, std::int64_t segment_id,
-                              std::size_t cut_index) {
-  if (!plan.merge_stage_index) {
-    return run_task(plan, {segment_id, 0}, WorkOutput::result, cut_index);
-  }
-  const auto compute_partial = [&](std::int64_t task_index) {
-    return copy_to_block(as_byte_span(
-        run_task(plan, {segment_id, task_index}, WorkOutput::partial, cut_index).at(0)));
-  };
-  std::string root(as_string_view(compute_partial(0).get_bytes()));
-  for (std::int64_t task_index = 1; task_index < plan.get_task_count(segment_id); ++task_index) {
-    const Block right = compute_partial(task_index);
-    const Block left = copy_to_block(as_byte_span(root));
-    EXPECT_TRUE(merge_partials(plan, segment_id, left.get_bytes(), right.get_bytes()).has_value());
-    root = as_string_view(left.get_bytes());
-  }
-  return run_within_declared_memory(plan, {{segment_id, 0}, WorkInput::root_partial}, {root});
 }
 
 TEST(ExecutorTest, EveryOrderAndCutGivesTheSameFramesWithinDeclaredMemory) {

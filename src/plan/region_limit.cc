@@ -26,7 +26,7 @@ IndexRange get_middle_cell(const Axis& axis) { return {axis.size() / 2, axis.siz
 }  // namespace
 
 Status check_task_region_count(const QueryPlan& plan, TaskId task) {
-  if (const auto root = get_root_pipeline(plan, plan.result_tiling.get_tile(task.segment_id))) {
+  if (const auto root = get_root_pipeline(plan, plan.get_result_region(task.segment_id))) {
     NEARCUT_RETURN_IF_ERROR(check_region_count(*root));
   }
   return check_region_count(get_task_pipeline(plan, task));

@@ -94,9 +94,10 @@ void convert_row(const Column& column, std::int64_t first_cell, std::size_t cell
 ResultEncoder::ResultEncoder(const QueryPlan& plan, std::int64_t segment_id,
                              FrameWriter write_frame)
     : plan_(plan),
-      region_(plan.result_tiling.get_tile(segment_id)),
+      region_(plan.get_result_region(segment_id)),
       write_frame_(std::move(write_frame)),
-      header_{.segment_id = segment_id, .input_segments = get_input_segments(plan, region_)},
+      header_{.segment_id = plan.get_tile_index(segment_id),
+              .input_segments = get_input_segments(plan, region_)},
       frames_(plan.result_schema.variables.size()) {
   for (const StreamVariable& variable : plan.result_schema.variables) {
     const FrameShape shape = get_frame_shape(plan.result_schema, variable, region_);

@@ -47,12 +47,20 @@ std::int64_t flatten_indices(const TaskPosition& position, std::int64_t AxisPosi
 /// The result segment of a position.
 struct ResultSegment {
   ResultSegment(const QueryPlan& plan, const TaskPosition& position)
-      : id(flatten_indices(position, &AxisPosition::tile_index, count_tiles(plan.result_tiling))),
-        region(plan.result_tiling.get_tile(id)),
+      : id(get_result_segment_id(plan, flatten_indices(position, &AxisPosition::tile_index,
+                                                       count_tiles(plan.result_tiling)))),
+        region(plan.get_result_region(id)),
         pipeline(get_segment_pipeline(plan, region)) {
     if (plan.merge_stage_index) {
       windows = get_task_windows(plan, pipeline);
       window_counts = count_tiles(*windows);
+    }
+    if (window_counts[0] > 1) {
+      max_prefix_node_count = build_merge_tree(plan, id).get_max_prefix_node_count();
+    }
+    if (!list_edge_tasks(plan, id).empty()) {
+      pipeline = nearcut::get_task_pipeline(plan, {id, 0});
+      windows.reset();
     }
   }
 
@@ -73,6 +81,7 @@ struct ResultSegment {
   Pipeline pipeline;
   std::optional<Tiling> windows;
   AxisValues window_counts{1, 1, 1, 1};
+  std::int64_t max_prefix_node_count = 0;
 };
 
 std::array<std::int64_t, 3> get_ends_and_centre(IndexRange range) {
@@ -87,10 +96,12 @@ class TaskSignature {
     for (const std::int64_t count : segment.window_counts) {
       add_value(count);
     }
+    add_value(segment.max_prefix_node_count);
     if (const auto root_pipeline = get_root_pipeline(plan, segment.region)) {
       add_pipeline(*root_pipeline);
     }
     const Pipeline pipeline = segment.get_task_pipeline(position);
+    add_value(pipeline.output_region.time.size() - segment.region.time.size());
     add_value(pipeline.stages.back().plan->get_partial_bytes(pipeline.output_region));
     add_pipeline(pipeline);
   }

@@ -6,9 +6,11 @@
 #include <limits>
 #include <map>
 
+#include "filters/time/time_reducer.h"
 #include "grid/time_segments.h"
 #include "plan/executor.h"
 #include "plan/sources.h"
+#include "plan/time_windows.h"
 #include "plan/work_regions.h"
 #include "stream/region_traversal.h"
 
@@ -18,6 +20,8 @@ namespace {
 /// Work above these sizes is divided if that costs little repeated decompression.
 constexpr double kTargetWorkBytes = 10 * kMebibyte;
 constexpr double kTargetPeriodPartialBytes = 512 * kKibibyte;
+/// A partial of several periods may exceed that target if the task's input is this much larger.
+constexpr double kMinInputBytesPerPartialByte = 64;
 constexpr double kMaxCheapAmplification = 1.2;
 /// Work above these sizes is divided at any cost.
 constexpr double kMaxWorkBytes = 32 * kMebibyte;
@@ -28,6 +32,15 @@ constexpr std::int64_t kMaxTileWidth = 4096;
 /// and its partials are small. Hundreds of nodes finish together only with about 20 tasks each.
 constexpr std::int64_t kMinRunCount = 8192;
 constexpr std::uint64_t kMinTaskBytes = 2 * kMebibyte;
+
+/// Result segments span at least this many input windows if their partials then stay within half of
+/// the above ratio, and within these sizes.
+constexpr std::int64_t kMinJoinedWindowCount = 4;
+constexpr double kMinJoinedPartialBytes = 16 * kKibibyte;
+constexpr double kMaxJoinedPartialBytes = kMebibyte;
+/// Each further window adds a period that must be merged, so a query with edge partials has a task
+/// per run from this number of runs on.
+constexpr std::int64_t kMinEdgePartialRunCount = 128;
 
 /// A query with fewer tasks has its longer tasks divided, if that adds little to its CPU time.
 constexpr double kTargetTaskCount = 32;
@@ -43,6 +56,10 @@ using Edges = std::vector<std::int64_t>;
 struct TiledAxis {
   Edges* edges;
   const std::vector<Boundary>* boundaries;
+  /// If not empty, each tile must be a node of the trie of these segment ordinals.
+  std::span<const std::int32_t> ordinals;
+  /// True if dividing a tile changes the order of a spatial sum.
+  bool is_spatial_leaf = false;
 };
 
 Edges cut_at_boundaries(const std::vector<Boundary>& boundaries, Boundary min_boundary) {
@@ -72,11 +89,30 @@ std::int64_t get_largest_extent(const Edges& edges) {
   return edges[index + 1] - edges[index];
 }
 
-std::int64_t find_largest_tile(const Tiling& tiling) {
-  const std::int64_t row_index = find_largest_tile(tiling.time_edges) * tiling.levels.size() *
-                                     (std::ssize(tiling.lat_edges) - 1) +
-                                 find_largest_tile(tiling.lat_edges);
+std::int64_t find_largest_tile(const Tiling& tiling, std::int64_t time_index) {
+  const std::int64_t row_index =
+      time_index * tiling.levels.size() * (std::ssize(tiling.lat_edges) - 1) +
+      find_largest_tile(tiling.lat_edges);
   return row_index * (std::ssize(tiling.lon_edges) - 1) + find_largest_tile(tiling.lon_edges);
+}
+
+std::int64_t find_largest_tile(const Tiling& tiling) {
+  return find_largest_tile(tiling, find_largest_tile(tiling.time_edges));
+}
+
+/// With edge partials, returns the result segment in the middle of the largest window.
+std::int64_t find_largest_segment(const QueryPlan& plan) {
+  if (!plan.has_edge_partials) {
+    return find_largest_tile(plan.result_tiling);
+  }
+  const Edges& windows = plan.task_tiling.time_edges;
+  const Edges& edges = plan.result_tiling.time_edges;
+  const std::int64_t index = find_largest_tile(windows);
+  const std::int64_t period =
+      find_time_reduction(plan)->get_groups().get_group((windows[index] + windows[index + 1]) / 2);
+  return get_result_segment_id(
+      plan, find_largest_tile(plan.result_tiling,
+                              std::ranges::upper_bound(edges, period) - edges.begin() - 1));
 }
 
 /// Appends the upper edges of tiles of at most `max_extent` that cover `range`. Each bisection is
@@ -99,10 +135,26 @@ void bisect_range(IndexRange range, std::int64_t max_extent,
 }
 
 Edges limit_extent(const TiledAxis& axis, std::int64_t max_extent) {
+  if (!axis.ordinals.empty()) {
+    return divide_windows(*axis.edges, max_extent, axis.ordinals);
+  }
   Edges edges = {0};
   for (const std::int64_t end : std::span(*axis.edges).subspan(1)) {
     bisect_range({edges.back(), end}, max_extent, *axis.boundaries, edges);
   }
+  return edges;
+}
+
+/// `extent` is that of the largest tile.
+Edges bisect_largest_tiles(const TiledAxis& axis, std::int64_t extent) {
+  const Edges chunk_edges = cut_at_boundaries(*axis.boundaries, Boundary::chunk);
+  const std::int64_t chunk_extent = get_largest_extent(chunk_edges);
+  // Whole chunks stay undivided while another tile is clearly larger.
+  if (!axis.ordinals.empty() || chunk_extent * 6 > extent * 5 || extent > 2 * chunk_extent) {
+    return limit_extent(axis, extent * 3 / 4);
+  }
+  Edges edges;
+  std::ranges::set_union(*axis.edges, chunk_edges, std::back_inserter(edges));
   return edges;
 }
 
@@ -119,6 +171,7 @@ struct WorkSize {
   [[nodiscard]] double get_merge_cost() const {
     return kPartialByteCost * partial_bytes * task_count;
   }
+  [[nodiscard]] double get_task_chunk_bytes() const { return total_chunk_bytes / task_count; }
   [[nodiscard]] double get_task_nanoseconds() const { return total_nanoseconds / task_count; }
 
   [[nodiscard]] double get_fraction_of_limit() const {
@@ -220,8 +273,8 @@ std::size_t get_external_memory_bytes(const QueryPlan& plan) {
 }
 
 WorkSize measure_largest_work(const QueryPlan& plan) {
-  Work work{.task = {find_largest_tile(plan.result_tiling), 0}};
-  const Region result_region = plan.result_tiling.get_tile(work.task.segment_id);
+  Work work{.task = {find_largest_segment(plan), 0}};
+  const Region result_region = plan.get_result_region(work.task.segment_id);
   double task_count =
       count_cells(plan.result_tiling) / static_cast<double>(result_region.get_cell_count());
   std::size_t root_bytes = 0;
@@ -235,9 +288,19 @@ WorkSize measure_largest_work(const QueryPlan& plan) {
       root_bytes = get_work_memory_bytes(plan, {work.task, WorkInput::root_partial});
     }
   }
+  auto partial_bytes = static_cast<double>(plan.get_partial_bytes(work.task.segment_id));
+  if (plan.has_edge_partials) {
+    // There is a task per window, and the partial of one period travels for each.
+    const Edges& windows = plan.task_tiling.time_edges;
+    const auto period_count = static_cast<double>(result_region.time.size());
+    task_count *= period_count / static_cast<double>(plan.result_tiling.time_edges.back()) *
+                  static_cast<double>(windows.back()) /
+                  static_cast<double>(get_largest_extent(windows));
+    partial_bytes /= period_count;
+  }
   WorkSize size = measure_input(plan, work.task, task_count);
   size.memory_bytes = static_cast<double>(std::max(root_bytes, get_work_memory_bytes(plan, work)));
-  size.partial_bytes = static_cast<double>(plan.get_partial_bytes(work.task.segment_id));
+  size.partial_bytes = partial_bytes;
   size.total_nanoseconds += size.get_merge_cost() * kNanosecondsPerChunkByte;
   return size;
 }
@@ -247,31 +310,38 @@ WorkSize measure_largest_work(const QueryPlan& plan) {
 std::vector<TiledAxis> start_tilings(QueryPlan& plan, Boundary task_boundary,
                                      std::int64_t max_step_count) {
   std::vector<TiledAxis> axes;
-  const auto add_axes = [&](Tiling& tiling, const Schema& schema, MergeAxes selected) {
+  const auto add_axis = [&](const TiledAxis& axis, std::int64_t max_extent) {
+    *axis.edges = cut_at_boundaries(*axis.boundaries, task_boundary);
+    if (!axis.ordinals.empty()) {
+      *axis.edges = align_windows(*axis.edges, *axis.boundaries, axis.ordinals);
+    }
+    *axis.edges = limit_extent(axis, max_extent);
+    axes.push_back(axis);
+  };
+  const auto add_axes = [&](Tiling& tiling, const Schema& schema, MergeAxes selected,
+                            std::span<const std::int32_t> ordinals, bool is_merged) {
     tiling = {.levels = {0, schema.grid.level->size()}};
     // In order of preference: wide rows are the most efficient.
-    for (const auto& [is_selected, axis] :
-         {std::pair(selected.time, TiledAxis{&tiling.time_edges, &schema.time_boundaries}),
-          std::pair(selected.lat, TiledAxis{&tiling.lat_edges, &schema.lat_boundaries}),
-          std::pair(selected.lon, TiledAxis{&tiling.lon_edges, &schema.lon_boundaries})}) {
-      if (is_selected) {
-        *axis.edges = cut_at_boundaries(*axis.boundaries, task_boundary);
-        axes.push_back(axis);
-      }
-    }
     if (selected.time) {
-      tiling.time_edges =
-          limit_extent({&tiling.time_edges, &schema.time_boundaries}, max_step_count);
+      add_axis({&tiling.time_edges, &schema.time_boundaries, ordinals}, max_step_count);
+    }
+    if (selected.lat) {
+      add_axis({&tiling.lat_edges, &schema.lat_boundaries, {}, is_merged}, INT64_MAX);
     }
     if (selected.lon) {
-      tiling.lon_edges = limit_extent(axes.back(), kMaxTileWidth);
+      add_axis({&tiling.lon_edges, &schema.lon_boundaries, {}, is_merged}, kMaxTileWidth);
     }
   };
-  add_axes(plan.result_tiling, plan.result_schema, {true, true, true});
+  add_axes(plan.result_tiling, plan.result_schema, {true, true, true}, {}, /*is_merged=*/false);
   plan.task_tiling = {};
+  plan.has_edge_partials = false;
   if (plan.merge_stage_index) {
     const Stage& stage = plan.stages[*plan.merge_stage_index];
-    add_axes(plan.task_tiling, *stage.input_schema, stage.plan->get_merge_axes());
+    const TimeReductionPlan* reduction = find_time_reduction(plan);
+    add_axes(
+        plan.task_tiling, *stage.input_schema, stage.plan->get_merge_axes(),
+        reduction != nullptr ? reduction->get_segment_ordinals() : std::span<const std::int32_t>(),
+        /*is_merged=*/true);
   }
   return axes;
 }
@@ -305,14 +375,10 @@ bool bisect_best_axis(const QueryPlan& plan, const std::vector<TiledAxis>& axes,
   std::pair<Edges*, Edges> best = {};
   for (const TiledAxis& axis : axes) {
     const std::int64_t extent = get_largest_extent(*axis.edges);
-    if (extent == 1) {
+    if (extent == 1 || (axis.is_spatial_leaf && !exceeds_limit)) {
       continue;
     }
-    // Whole chunks stay undivided while another tile is clearly larger.
-    const std::int64_t chunk_extent =
-        get_largest_extent(cut_at_boundaries(*axis.boundaries, Boundary::chunk));
-    Edges edges = limit_extent(
-        axis, std::max(extent * 3 / 4, chunk_extent * 6 <= extent * 5 ? chunk_extent : 0));
+    Edges edges = bisect_largest_tiles(axis, extent);
     axis.edges->swap(edges);
     const WorkSize candidate = measure_largest_work(plan);
     axis.edges->swap(edges);
@@ -335,6 +401,7 @@ struct Candidate {
   std::optional<std::size_t> merge_stage_index;
   Tiling result_tiling;
   Tiling task_tiling;
+  bool has_edge_partials = false;
   WorkSize size;
 
   /// The cost of all reading and merging, in chunk bytes.
@@ -359,7 +426,10 @@ bool exceeds_memory_target(const QueryPlan& plan, const WorkSize& size) {
   return size.get_fraction_of_limit() > 1 ||
          size.memory_bytes >
              kTargetWorkBytes + static_cast<double>(get_external_memory_bytes(plan)) ||
-         (merges_several_periods(plan) && size.partial_bytes > kTargetPeriodPartialBytes);
+         (merges_several_periods(plan) && !plan.has_edge_partials &&
+          size.partial_bytes >
+              std::max(kTargetPeriodPartialBytes,
+                       size.get_task_chunk_bytes() / kMinInputBytesPerPartialByte));
 }
 
 /// `size` is that of a task per segment.
@@ -370,15 +440,92 @@ bool needs_task_per_run(const QueryPlan& plan, const WorkSize& size) {
          size.get_merge_cost() > size.total_chunk_bytes / 3;
 }
 
+/// Returns the periods of the merge stage, if they are the result's time steps and some of them
+/// have steps in two input windows. Otherwise returns nullptr.
+const TimeGroups* find_shared_periods(const QueryPlan& plan) {
+  const TimeReductionPlan* reduction = find_time_reduction(plan);
+  if (reduction == nullptr || !merges_several_periods(plan) ||
+      !reduction->get_groups().is_sequential() ||
+      reduction->get_output_schema().grid.time != plan.result_schema.grid.time ||
+      !has_shared_periods(plan.task_tiling.time_edges, reduction->get_groups())) {
+    return nullptr;
+  }
+  Region period = plan.get_result_region(find_largest_segment(plan));
+  period.time.end = period.time.begin + 1;
+  return get_segment_pipeline(plan, period).output_region.time == period.time
+             ? &reduction->get_groups()
+             : nullptr;
+}
+
+/// Gives result segments the periods of many windows, if their partials stay small. Only the
+/// windows at the ends of a result segment then have two tasks.
+bool join_period_tiles(QueryPlan& plan, const WorkSize& size) {
+  Edges& edges = plan.result_tiling.time_edges;
+  const std::int64_t extent = get_largest_extent(edges);
+  const double max_partial_bytes =
+      std::clamp(size.get_task_chunk_bytes() / (2 * kMinInputBytesPerPartialByte),
+                 kMinJoinedPartialBytes, kMaxJoinedPartialBytes);
+  const auto max_extent = static_cast<std::int64_t>(max_partial_bytes / size.partial_bytes *
+                                                    static_cast<double>(extent));
+  if (max_extent < std::min(kMinJoinedWindowCount * extent, edges.back())) {
+    return false;
+  }
+  edges = join_tiles(edges, max_extent);
+  return true;
+}
+
+/// Lets one task finish the whole periods of each window, and compute the partials of its other
+/// periods, if a window typically has whole periods and the query has enough windows.
+bool separate_period_tiles(QueryPlan& plan, const TimeGroups& periods) {
+  const Edges& windows = plan.task_tiling.time_edges;
+  const std::int64_t tile_count =
+      plan.result_tiling.get_tile_count() / (std::ssize(plan.result_tiling.time_edges) - 1);
+  if (2 * periods.get_largest_size({0, periods.get_group_count()}) > get_largest_extent(windows) ||
+      static_cast<double>(tile_count * (std::ssize(windows) - 1)) < kTargetTaskCount) {
+    return false;
+  }
+  plan.result_tiling.time_edges = separate_shared_periods(windows, periods);
+  plan.has_edge_partials = true;
+  return true;
+}
+
+/// Starts the tilings with a task per segment or per run, and returns the axes that may be divided.
+std::vector<TiledAxis> choose_task_windows(QueryPlan& plan, std::int64_t max_step_count,
+                                           WorkSize& size) {
+  std::vector<TiledAxis> axes;
+  const auto start_windows = [&](Boundary task_boundary) {
+    axes = start_tilings(plan, task_boundary, max_step_count);
+    size = measure_largest_work(plan);
+  };
+  start_windows(Boundary::segment);
+  const bool has_run_tasks = plan.merge_stage_index && needs_task_per_run(plan, size);
+  if (has_run_tasks) {
+    start_windows(Boundary::run);
+  }
+  const TimeGroups* periods = max_step_count == INT64_MAX ? find_shared_periods(plan) : nullptr;
+  if (periods == nullptr) {
+    return axes;
+  }
+  if (!join_period_tiles(plan, size)) {
+    const std::int64_t run_length = plan.sources.front().scan.dataset->layout.run_length;
+    if (!has_run_tasks && plan.input_segment_count >= kMinEdgePartialRunCount * run_length) {
+      start_windows(Boundary::run);
+    }
+    if (separate_period_tiles(plan, *periods)) {
+      std::erase_if(axes, [&](const TiledAxis& axis) {
+        return axis.edges == &plan.result_tiling.time_edges || !axis.ordinals.empty();
+      });
+    }
+  }
+  size = measure_largest_work(plan);
+  return axes;
+}
+
 Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index,
                                std::int64_t max_step_count) {
   plan.merge_stage_index = merge_stage_index;
-  std::vector<TiledAxis> axes = start_tilings(plan, Boundary::segment, max_step_count);
-  WorkSize size = measure_largest_work(plan);
-  if (merge_stage_index && needs_task_per_run(plan, size)) {
-    axes = start_tilings(plan, Boundary::run, max_step_count);
-    size = measure_largest_work(plan);
-  }
+  WorkSize size;
+  const std::vector<TiledAxis> axes = choose_task_windows(plan, max_step_count, size);
   while (exceeds_memory_target(plan, size) && bisect_best_axis(plan, axes, compare_memory, size)) {
   }
   while (size.task_count < kTargetTaskCount &&
@@ -390,7 +537,11 @@ Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge
       std::max(size.total_chunk_bytes, static_cast<double>(plan.chunk_bytes));
   // Other merges count as free, since only they bound the work that a failure loses.
   const double merge_cost = merges_several_periods(plan) ? size.get_merge_cost() : 0;
-  return {merge_stage_index, plan.result_tiling, plan.task_tiling, size,
+  return {merge_stage_index,
+          plan.result_tiling,
+          plan.task_tiling,
+          plan.has_edge_partials,
+          size,
           chunk_bytes + kRemoteByteCost * size.total_remote_bytes + merge_cost};
 }
 
@@ -481,6 +632,7 @@ void choose_tiling(QueryPlan& plan) {
   plan.merge_stage_index = best->merge_stage_index;
   plan.result_tiling = std::move(best->result_tiling);
   plan.task_tiling = std::move(best->task_tiling);
+  plan.has_edge_partials = best->has_edge_partials;
   plan.max_work_memory_bytes = static_cast<std::size_t>(best->size.memory_bytes);
   divide_long_series(plan);
 }

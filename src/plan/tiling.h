@@ -5,8 +5,8 @@
 namespace nearcut {
 
 /// Chooses the merge stage, result segments and tasks of `plan`, whose stages are complete. The
-/// choice depends only on the query and its datasets, never on the cluster, because it fixes the
-/// order of summation.
+/// choice depends only on the query and its datasets, never on the cluster, because cursors and
+/// partials name result segments and tasks by their indices.
 void choose_tiling(QueryPlan& plan);
 
 }  // namespace nearcut

@@ -1,7 +1,9 @@
 #include "plan/work_regions.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "filters/time/time_reducer.h"
 #include "grid/time_segments.h"
 #include "plan/sources.h"
 #include "stream/region_traversal.h"
@@ -30,7 +32,46 @@ std::vector<std::int64_t> clip_edges(const std::vector<std::int64_t>& edges, Ind
   return clipped_edges;
 }
 
+std::int64_t count_inner_time_tiles(const QueryPlan& plan) {
+  return plan.has_edge_partials ? std::ssize(plan.result_tiling.time_edges) - 1 : 1;
+}
+
+/// Returns the whole input window that has all steps of result segment `result_region`, if its task
+/// computes edge partials.
+std::optional<IndexRange> find_enclosing_window(const QueryPlan& plan, const Region& result_region,
+                                                const Pipeline& segment_pipeline) {
+  // The later stages may need nothing of a tile.
+  if (!plan.has_edge_partials || segment_pipeline.output_region.time != result_region.time) {
+    return std::nullopt;
+  }
+  const IndexRange steps = find_time_reduction(plan)->get_groups().get_ranks(result_region.time);
+  if (steps.empty()) {
+    return std::nullopt;
+  }
+  const auto end = std::ranges::upper_bound(plan.task_tiling.time_edges, steps.begin);
+  return steps.end <= *end ? std::optional(IndexRange{*std::prev(end), *end}) : std::nullopt;
+}
+
+/// Returns `periods` and the other periods that have steps in `window`.
+IndexRange extend_periods(const QueryPlan& plan, IndexRange periods, IndexRange window) {
+  const TimeGroups& groups = find_time_reduction(plan)->get_groups();
+  return {std::min(periods.begin, groups.get_group(window.begin)),
+          std::max(periods.end, groups.get_group(window.end - 1) + 1)};
+}
+
 }  // namespace
+
+const TimeReductionPlan* find_time_reduction(const QueryPlan& plan) {
+  return plan.merge_stage_index ? dynamic_cast<const TimeReductionPlan*>(
+                                      plan.stages[*plan.merge_stage_index].plan.get())
+                                : nullptr;
+}
+
+std::int64_t get_result_segment_id(const QueryPlan& plan, std::int64_t tile_index) {
+  const std::int64_t time_count = count_inner_time_tiles(plan);
+  const std::int64_t other_count = plan.result_tiling.get_tile_count() / time_count;
+  return tile_index % other_count * time_count + tile_index / other_count;
+}
 
 std::optional<Pipeline> get_root_pipeline(const QueryPlan& plan, const Region& result_region) {
   const auto stages = std::span(plan.stages).subspan(plan.get_task_stage_count());
@@ -62,11 +103,52 @@ Tiling get_task_windows(const QueryPlan& plan, const Pipeline& segment_pipeline)
 }
 
 Pipeline get_task_pipeline(const QueryPlan& plan, TaskId task) {
-  Pipeline pipeline = get_segment_pipeline(plan, plan.result_tiling.get_tile(task.segment_id));
+  const Region result_region = plan.get_result_region(task.segment_id);
+  Pipeline pipeline = get_segment_pipeline(plan, result_region);
   if (plan.merge_stage_index) {
     pipeline.input_window = get_task_windows(plan, pipeline).get_tile(task.task_index);
   }
+  if (const auto window = find_enclosing_window(plan, result_region, pipeline)) {
+    pipeline.input_window->time = *window;
+    pipeline.output_region.time = extend_periods(plan, result_region.time, *window);
+  }
   return pipeline;
+}
+
+std::vector<TaskId> list_edge_tasks(const QueryPlan& plan, std::int64_t segment_id) {
+  std::vector<TaskId> tasks;
+  if (!plan.has_edge_partials) {
+    return tasks;
+  }
+  const Region region = plan.get_result_region(segment_id);
+  if (const auto window = find_enclosing_window(plan, region, get_segment_pipeline(plan, region))) {
+    const IndexRange periods = extend_periods(plan, region.time, *window);
+    if (periods.begin < region.time.begin) {
+      tasks.push_back({segment_id - 1, plan.get_task_count(segment_id - 1) - 1});
+    }
+    if (periods.end > region.time.end) {
+      tasks.push_back({segment_id + 1, 0});
+    }
+  }
+  return tasks;
+}
+
+MergeTree build_merge_tree(const QueryPlan& plan, std::int64_t segment_id) {
+  if (!plan.merge_stage_index) {
+    return MergeTree();
+  }
+  const Tiling windows =
+      get_task_windows(plan, get_segment_pipeline(plan, plan.get_result_region(segment_id)));
+  std::vector<std::int32_t> ordinals(windows.time_edges.size() - 1);
+  if (const TimeReductionPlan* reduction = find_time_reduction(plan)) {
+    for (std::size_t index = 0; index < ordinals.size(); ++index) {
+      ordinals[index] = reduction->get_segment_ordinals()[windows.time_edges[index]];
+    }
+  } else {
+    std::iota(ordinals.begin(), ordinals.end(), 0);
+  }
+  const std::int64_t tile_count = windows.get_tile_count() / std::ssize(ordinals);
+  return {std::move(ordinals), tile_count};
 }
 
 Region get_input_segments(const QueryPlan& plan, const Region& result_region) {
@@ -106,7 +188,7 @@ Region Tiling::get_tile(std::int64_t tile_index) const {
 }
 
 std::int64_t QueryPlan::get_tile_index(std::int64_t segment_id) const {
-  const std::int64_t time_count = has_edge_partials ? std::ssize(result_tiling.time_edges) - 1 : 1;
+  const std::int64_t time_count = count_inner_time_tiles(*this);
   return segment_id % time_count * (result_tiling.get_tile_count() / time_count) +
          segment_id / time_count;
 }
@@ -115,7 +197,7 @@ std::int64_t QueryPlan::get_task_count(std::int64_t segment_id) const {
   if (!merge_stage_index) {
     return 1;
   }
-  return get_task_windows(*this, get_segment_pipeline(*this, result_tiling.get_tile(segment_id)))
+  return get_task_windows(*this, get_segment_pipeline(*this, get_result_region(segment_id)))
       .get_tile_count();
 }
 
@@ -144,7 +226,7 @@ std::size_t QueryPlan::get_partial_bytes(std::int64_t segment_id) const {
     return 0;
   }
   return stages[*merge_stage_index].plan->get_partial_bytes(
-      get_segment_pipeline(*this, result_tiling.get_tile(segment_id)).output_region);
+      get_segment_pipeline(*this, get_result_region(segment_id)).output_region);
 }
 
 }  // namespace nearcut

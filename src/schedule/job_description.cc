@@ -6,6 +6,7 @@
 #include "base/mix_bits.h"
 #include "grid/time_segments.h"
 #include "plan/sources.h"
+#include "plan/work_regions.h"
 
 namespace nearcut {
 namespace {
@@ -104,6 +105,7 @@ ChainProfile build_chain_profile(const QueryPlan& plan) {
   const Tiling& tiling = plan.result_tiling;
   profile.segment_counts = {std::ssize(tiling.time_edges) - 1, tiling.levels.size(),
                             std::ssize(tiling.lat_edges) - 1, std::ssize(tiling.lon_edges) - 1};
+  profile.has_edge_partials = plan.has_edge_partials;
   return profile;
 }
 
@@ -127,6 +129,22 @@ std::int64_t PlannedJob::get_task_count(std::int64_t segment_id) const {
   return plan_->get_task_count(segment_id);
 }
 
+MergeTree PlannedJob::build_merge_tree(std::int64_t segment_id) const {
+  return nearcut::build_merge_tree(*plan_, segment_id);
+}
+
+std::vector<TaskId> PlannedJob::list_edge_tasks(std::int64_t segment_id) const {
+  return nearcut::list_edge_tasks(*plan_, segment_id);
+}
+
+std::int64_t PlannedJob::get_tile_index(std::int64_t segment_id) const {
+  return plan_->get_tile_index(segment_id);
+}
+
+std::int64_t PlannedJob::get_segment_id(std::int64_t tile_index) const {
+  return get_result_segment_id(*plan_, tile_index);
+}
+
 TaskLocation PlannedJob::locate_task(TaskId task) const {
   const TaskDescription description = plan_->describe_task(task);
   return {locate_replicas_(description.primary_segment), description.input_bytes,
@@ -144,7 +162,7 @@ std::vector<std::int64_t> PlannedJob::list_run_segment_ids(TaskId task) const {
   for (const TimeSegment& segment :
        list_time_segments(dataset, intersect_ranges(run, {source.time_offset, time_end}))) {
     position.time = segment.position;
-    segment_ids.push_back(get_segment_id(dataset, position));
+    segment_ids.push_back(nearcut::get_segment_id(dataset, position));
   }
   return segment_ids;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "plan/executor.h"
+#include "plan/merge_tree.h"
 #include "plan/query_plan.h"
 #include "schedule/scan_key.h"
 
@@ -35,8 +36,10 @@ struct ChainProfile {
   ScanBox scan_box;
   /// The mean uncompressed size of the chunks that the query needs of an input segment.
   double segment_chunk_bytes = 0;
-  /// The number of result segments along each axis. Their ids are in row-major order.
+  /// The number of result segments along each axis. Their tile indices are in row-major order.
   AxisValues segment_counts{};
+  /// False if JobDescription::list_edge_tasks() is always empty.
+  bool has_edge_partials = false;
 
   // Estimated totals of the whole query.
 
@@ -84,6 +87,20 @@ class JobDescription {
   /// Returns the number of result segments.
   [[nodiscard]] virtual std::int64_t get_segment_count() const = 0;
   [[nodiscard]] virtual std::int64_t get_task_count(std::int64_t segment_id) const = 0;
+  [[nodiscard]] virtual MergeTree build_merge_tree(std::int64_t segment_id) const = 0;
+  /// Returns the tasks of the segments `segment_id` - 1 and + 1 whose partials the only task of
+  /// `segment_id` also computes. They are in its WorkOutcome. Only a coordinator calls this method
+  /// and the next two.
+  [[nodiscard]] virtual std::vector<TaskId> list_edge_tasks(std::int64_t /*segment_id*/) const {
+    return {};
+  }
+  /// Converts the id of a result segment to the number by which clients know it, and back.
+  [[nodiscard]] virtual std::int64_t get_tile_index(std::int64_t segment_id) const {
+    return segment_id;
+  }
+  [[nodiscard]] virtual std::int64_t get_segment_id(std::int64_t tile_index) const {
+    return tile_index;
+  }
   [[nodiscard]] virtual TaskLocation locate_task(TaskId task) const = 0;
   /// Returns the input segments of the query in the run that locate_task() refers to.
   [[nodiscard]] virtual std::vector<std::int64_t> list_run_segment_ids(TaskId task) const = 0;
@@ -111,6 +128,10 @@ class PlannedJob : public JobDescription {
   [[nodiscard]] const ChainProfile& get_chain_profile() const override { return profile_; }
   [[nodiscard]] std::int64_t get_segment_count() const override;
   [[nodiscard]] std::int64_t get_task_count(std::int64_t segment_id) const override;
+  [[nodiscard]] MergeTree build_merge_tree(std::int64_t segment_id) const override;
+  [[nodiscard]] std::vector<TaskId> list_edge_tasks(std::int64_t segment_id) const override;
+  [[nodiscard]] std::int64_t get_tile_index(std::int64_t segment_id) const override;
+  [[nodiscard]] std::int64_t get_segment_id(std::int64_t tile_index) const override;
   [[nodiscard]] TaskLocation locate_task(TaskId task) const override;
   [[nodiscard]] std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override;
   [[nodiscard]] ScanKey get_scan_key(TaskId task) const override;

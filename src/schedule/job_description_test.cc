@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include <map>
 
 #include "schedule/coordinator/placement_model.h"
@@ -32,17 +34,30 @@ PlannedJob plan_job(std::string_view filters, std::string_view box = "{}") {
   return {plan.value(), {}};
 }
 
+/// Has windows of one to four segments, from any ordinal on.
+MergeTree draw_tree(std::mt19937& random) {
+  std::vector<std::int32_t> ordinals = {static_cast<std::int32_t>(random() % 200)};
+  for (std::size_t count = random() % 70; count > 0; --count) {
+    ordinals.push_back(ordinals.back() + 1 + static_cast<std::int32_t>(random() % 4));
+  }
+  return {std::move(ordinals), static_cast<std::int64_t>(1 + random() % 2 * (random() % 7))};
+}
+
 TEST(SubtreeTest, MinSlotCountHoldsEveryMergedPrefixAndTwoExecutions) {
-  for (std::int64_t task_count = 2; task_count <= 130; ++task_count) {
+  std::mt19937 random(1);
+  for (std::int64_t index = 2; index <= 400; ++index) {
+    const MergeTree tree = index <= 130 ? MergeTree(index) : draw_tree(random);
+    const std::int64_t task_count = tree.get_task_count();
     std::map<Subtree, int> held;
     for (std::int64_t task_index = 0; task_index < task_count; ++task_index) {
-      ASSERT_LE(std::ssize(held) + 2, get_min_slot_count(task_count));
+      ASSERT_LE(std::ssize(held) + 2, get_min_slot_count(tree));
       Subtree subtree = make_leaf({0, task_index});
       ASSERT_EQ(find_covering_entry(held, subtree), held.end());
-      while (subtree.get_task_count() < task_count &&
-             held.contains(get_sibling(subtree, task_count))) {
-        subtree = get_parent(subtree, task_count);
-        ASSERT_TRUE(is_tree_node(subtree, task_count));
+      while (subtree.get_task_count() < task_count && held.contains(get_sibling(subtree, tree))) {
+        const Subtree sibling = get_sibling(subtree, tree);
+        subtree = get_parent(subtree, tree);
+        ASSERT_TRUE(tree.is_node(subtree.get_tasks()));
+        ASSERT_EQ(tree.get_left_child(subtree.get_tasks()), sibling.get_tasks());
       }
       replace_descendants(held, subtree);
     }
@@ -52,11 +67,20 @@ TEST(SubtreeTest, MinSlotCountHoldsEveryMergedPrefixAndTwoExecutions) {
 }
 
 TEST(SubtreeTest, RejectsRangesThatAreNotTreeNodes) {
-  EXPECT_TRUE(is_tree_node({0, 4, 7}, 7));
-  EXPECT_FALSE(is_tree_node({0, 4, 7}, 8));
-  EXPECT_FALSE(is_tree_node({0, 1, 3}, 8));
-  EXPECT_FALSE(is_tree_node({0, 8, 9}, 8));
-  EXPECT_FALSE(is_tree_node({0, 2, 2}, 8));
+  EXPECT_TRUE(MergeTree(7).is_node({4, 7}));
+  EXPECT_FALSE(MergeTree(8).is_node({4, 7}));
+  EXPECT_FALSE(MergeTree(8).is_node({1, 3}));
+  EXPECT_FALSE(MergeTree(8).is_node({8, 9}));
+  EXPECT_FALSE(MergeTree(8).is_node({2, 2}));
+}
+
+TEST(SubtreeTest, NodesAreAlignedToOrdinalsAndNotToTheFirstTask) {
+  const MergeTree tree({3, 4, 5, 6, 7, 8}, /*tile_count=*/1);
+
+  EXPECT_FALSE(tree.is_node({0, 2}));
+  EXPECT_TRUE(tree.is_node({1, 3}));
+  EXPECT_EQ(tree.get_sibling({0, 1}), (IndexRange{1, 5}));
+  EXPECT_EQ(tree.get_parent({0, 5}), (IndexRange{0, 6}));
 }
 
 TEST(PredictionTest, KeepsReducingChainOnStorageNodes) {

@@ -94,7 +94,8 @@ struct JobRequest {
   /// The smallest SchedulerOptions::combine_pool_bytes of the cluster's nodes.
   std::size_t min_combine_pool_bytes = SIZE_MAX;
   /// The client's cursor: returns the first sequence number of a result segment that the client
-  /// lacks, or nothing if it has the whole segment. If empty, the client has no frame.
+  /// lacks, or nothing if it has the whole segment. If empty, the client has no frame. The argument
+  /// is a JobDescription::get_tile_index().
   std::function<std::optional<std::int64_t>(std::int64_t segment_id)> find_first_missing_frame;
   /// Returns the compression that the client's link needs at this moment. If empty, the client
   /// accepts only uncompressed frames. Must not block.
@@ -121,6 +122,12 @@ struct WorkRequest {
   std::shared_ptr<const Block> root_partial;
 };
 
+/// The partial of one of JobDescription::list_edge_tasks(). May be packed.
+struct EdgePartial {
+  TaskId task;
+  std::shared_ptr<Block> partial;
+};
+
 struct WorkOutcome {
   /// unavailable, data_loss, unreadable_segments, not_found, io_error and cancelled are retried on
   /// other nodes. Any other error fails the job.
@@ -137,6 +144,8 @@ struct WorkOutcome {
   std::vector<std::int64_t> unreadable_segment_ids;
   /// The part of WorkStatistics::output_bytes that compression removed.
   std::uint64_t saved_output_bytes = 0;
+  /// Part of the work's memory, which the scheduler takes over.
+  std::vector<EdgePartial> edge_partials;
 };
 
 struct MergeRequest {

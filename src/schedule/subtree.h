@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-#include <bit>
 #include <compare>
 #include <cstdint>
 #include <iterator>
@@ -18,10 +16,7 @@ struct Subtree {
   std::int64_t end = 0;
 
   [[nodiscard]] std::int64_t get_task_count() const { return end - begin; }
-  /// Returns the number of leaves of a complete tree of the same height.
-  [[nodiscard]] std::int64_t get_width() const {
-    return static_cast<std::int64_t>(std::bit_ceil<std::uint64_t>(get_task_count()));
-  }
+  [[nodiscard]] IndexRange get_tasks() const { return {begin, end}; }
   [[nodiscard]] TaskId get_first_task() const { return {segment_id, begin}; }
   [[nodiscard]] bool contains(const Subtree& other) const {
     return segment_id == other.segment_id && begin <= other.begin && other.end <= end;
@@ -33,38 +28,21 @@ struct Subtree {
   return {task.segment_id, task.task_index, task.task_index + 1};
 }
 
-[[nodiscard]] inline bool is_tree_node(const Subtree& subtree, std::int64_t task_count) {
-  if (subtree.begin < 0 || subtree.end <= subtree.begin || subtree.end > task_count) {
-    return false;
-  }
-  const std::int64_t width = subtree.get_width();
-  return subtree.begin % width == 0 && subtree.end == std::min(subtree.begin + width, task_count);
+/// These two require that `subtree` is a node of `tree`, and not its root.
+[[nodiscard]] inline Subtree get_parent(const Subtree& subtree, const MergeTree& tree) {
+  const auto [begin, end] = tree.get_parent(subtree.get_tasks());
+  return {subtree.segment_id, begin, end};
 }
 
-/// Returns the smallest subtree above `subtree` in a tree of `task_count` leaves. Requires that
-/// `subtree` is not the root.
-[[nodiscard]] inline Subtree get_parent(const Subtree& subtree, std::int64_t task_count) {
-  std::int64_t width = subtree.get_width();
-  Subtree parent = subtree;
-  while (parent == subtree) {
-    width *= 2;
-    parent.begin = subtree.begin / width * width;
-    parent.end = std::min(parent.begin + width, task_count);
-  }
-  return parent;
+[[nodiscard]] inline Subtree get_sibling(const Subtree& subtree, const MergeTree& tree) {
+  const auto [begin, end] = tree.get_sibling(subtree.get_tasks());
+  return {subtree.segment_id, begin, end};
 }
 
-/// Requires that `subtree` is not the root.
-[[nodiscard]] inline Subtree get_sibling(const Subtree& subtree, std::int64_t task_count) {
-  const Subtree parent = get_parent(subtree, task_count);
-  return parent.begin == subtree.begin ? Subtree{subtree.segment_id, subtree.end, parent.end}
-                                       : Subtree{subtree.segment_id, parent.begin, subtree.begin};
-}
-
-/// Returns the number of partials with which a combiner can always finish `task_count` tasks that
-/// start in order: those of a merged prefix, the next task's, and one for a hedged execution.
-[[nodiscard]] inline std::int64_t get_min_slot_count(std::int64_t task_count) {
-  return static_cast<std::int64_t>(std::bit_width<std::uint64_t>(task_count)) + 1;
+/// Returns the number of partials with which a combiner can always finish tasks that start in
+/// order: those of a merged prefix, the next task's, and one for a hedged execution.
+[[nodiscard]] inline std::int64_t get_min_slot_count(const MergeTree& tree) {
+  return tree.get_max_prefix_node_count() + 2;
 }
 
 /// Returns the memory of one partial of a result segment, with its bookkeeping.
@@ -77,7 +55,7 @@ struct Subtree {
 /// Returns the least memory with which a combiner accepts a result segment.
 [[nodiscard]] inline std::size_t get_min_combine_bytes(const JobDescription& job,
                                                        std::int64_t segment_id) {
-  return get_min_slot_count(job.get_task_count(segment_id)) * get_slot_bytes(job, segment_id);
+  return get_min_slot_count(job.build_merge_tree(segment_id)) * get_slot_bytes(job, segment_id);
 }
 
 /// Returns the entry of `disjoint`, a map from disjoint subtrees, that contains `subtree`.

@@ -59,12 +59,16 @@ JobShape draw_job(RandomSource& random) {
   return job;
 }
 
-void add_random_client(World& world, RandomSource& random, bool has_corrupt_input) {
+void add_random_client(World& world, RandomSource& random, bool has_corrupt_input,
+                       const JobModifier& modify_job) {
   JobShape job = draw_job(random);
   job.drops_plan = job.segment_count % 2 == 0;
   for (int count = has_corrupt_input ? 3 : 0; count > 0; --count) {
     job.corrupt_input_ids.insert(
         random.draw_integer(0, job.segment_count * job.tasks_per_segment - 1));
+  }
+  if (modify_job) {
+    modify_job(job, random);
   }
   const Time start_time = random.draw_time(0s, 500ms);
   Client& client = world.add_client(job, {start_time, random.draw_choice({2e7, 1e9})});
@@ -142,13 +146,13 @@ void repair_fault(World& world, Fault fault, Node& node) {
   world.network.heal_partitions();
 }
 
-SeedResult run_fault_seed(std::uint64_t seed, Defect defect) {
+SeedResult run_fault_seed(std::uint64_t seed, Defect defect, const JobModifier& modify_job) {
   RandomSource random(seed);
   World world(draw_cluster(random, defect), ~seed);
   // With a node fault as well, more segments than the corrupt ones could be unreadable.
   const bool has_corrupt_input = random.draw_boolean(2);
   for (std::int64_t count = random.draw_integer(1, 4); count > 0; --count) {
-    add_random_client(world, random, has_corrupt_input && count == 1);
+    add_random_client(world, random, has_corrupt_input && count == 1, modify_job);
   }
   const auto repair_last_fault =
       schedule_faults(world, random, has_corrupt_input ? 0 : random.draw_integer(1, 4));

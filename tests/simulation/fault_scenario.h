@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -29,8 +30,11 @@ struct SeedResult {
   JobStatistics totals;
 };
 
+using JobModifier = std::function<void(JobShape&, RandomSource&)>;
+
 /// Runs a random cluster and random jobs while random faults strike one node at a time. The last
 /// fault may last until all jobs have ended.
-[[nodiscard]] SeedResult run_fault_seed(std::uint64_t seed, Defect defect = Defect::none);
+[[nodiscard]] SeedResult run_fault_seed(std::uint64_t seed, Defect defect = Defect::none,
+                                        const JobModifier& modify_job = {});
 
 }  // namespace nearcut::simulation

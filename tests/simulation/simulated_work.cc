@@ -228,6 +228,14 @@ void SimulatedWork::finish_work(Result<WorkStatistics> statistics) {
   const auto self = shared_from_this();
   node_.erase_work(request_.work_id);
   node_.post_input([this](Scheduler& scheduler) {
+    if (outcome_.statistics && !request_.is_probe && work_.input != WorkInput::root_partial &&
+        work_.output != WorkOutput::cut_stream) {
+      for (const TaskId task : job_.list_edge_tasks(work_.task.segment_id)) {
+        outcome_.edge_partials.push_back(
+            {task, std::make_shared<Block>(encode_symbol({job_.get_task_hash(task), task.segment_id,
+                                                          0, job_.get_shape().partial_bytes}))});
+      }
+    }
     scheduler.handle_work_finished(request_.work_id, std::move(outcome_));
   });
 }

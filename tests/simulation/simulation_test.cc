@@ -55,6 +55,35 @@ TEST(SimulationTest, FindsNoViolationInThousandSeeds) {
   EXPECT_GT(totals.restored_partial_count, 100);
 }
 
+TEST(SimulationTest, FindsNoViolationWithUnalignedTreesAndEdgePartials) {
+  const auto modify_job = [](JobShape& job, RandomSource& random) {
+    job.first_ordinal = static_cast<std::int32_t>(random.draw_integer(0, 40));
+    // A task with its edge partials must fit in the smallest work pool.
+    job.partial_bytes = std::min(job.partial_bytes, 300 * kKibibyte);
+    if (job.partial_bytes > 0 && job.corrupt_input_ids.empty() && random.draw_boolean(70)) {
+      job.has_edge_partials = true;
+      job.tasks_per_segment = random.draw_choice({2, 2, 3});
+      job.segment_count = random.draw_integer(2, 40);
+    }
+  };
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    ASSERT_EQ(run_fault_seed(seed, Defect::none, modify_job).violation, std::nullopt)
+        << "seed " << seed;
+  }
+}
+
+TEST(SchedulerTest, RunsNoEdgeTaskWithoutAFault) {
+  World world(make_small_memory_cluster(), kSeed);
+  const Client& client =
+      world.add_client({.segment_count = 2001, .tasks_per_segment = 2, .has_edge_partials = true});
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  const JobStatistics& statistics = client.get_outcome()->statistics;
+  EXPECT_LE(statistics.task_counts_by_cut.back(), 1001 + statistics.hedged_task_count);
+}
+
 TEST(SimulationTest, ReplaysSeedExactly) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     const std::uint64_t trace_hash = run_fault_seed(seed).trace_hash;

@@ -1,6 +1,7 @@
 #include "simulation/symbolic_job.h"
 
 #include <cstring>
+#include <numeric>
 
 #include "schedule/prediction.h"
 #include "simulation/event_queue.h"
@@ -54,6 +55,7 @@ SymbolicJob::SymbolicJob(std::size_t job_index, JobShape shape, std::size_t stor
   const std::int64_t row_length =
       shape_.box ? shape_.box->get_tiles_per_row() : shape_.segment_count;
   profile_.segment_counts = {1, 1, shape_.segment_count / row_length, row_length};
+  profile_.has_edge_partials = shape_.has_edge_partials;
   profile_.segment_chunk_bytes = static_cast<double>(
       shape_.box ? shape_.box->get_segment_chunk_bytes() : shape_.task_input_bytes);
   if (shape_.cut_index) {
@@ -111,22 +113,45 @@ std::uint64_t SymbolicJob::get_task_hash(TaskId task) const {
 }
 
 std::uint64_t SymbolicJob::compute_root_hash(std::int64_t segment_id) const {
-  std::vector<std::uint64_t> level;
-  for (std::int64_t task_index = 0; task_index < shape_.tasks_per_segment; ++task_index) {
-    level.push_back(get_task_hash({segment_id, task_index}));
+  std::vector<std::optional<std::uint64_t>> level(shape_.first_ordinal);
+  for (std::int64_t task_index = 0; task_index < get_task_count(segment_id); ++task_index) {
+    level.emplace_back(get_task_hash({segment_id, task_index}));
   }
   while (level.size() > 1) {
+    level.resize(round_up(level.size(), std::size_t{2}));
     for (std::size_t index = 0; index < level.size(); index += 2) {
-      level[index / 2] =
-          index + 1 < level.size() ? mix_hash(level[index], level[index + 1]) : level[index];
+      const auto [left, right] = std::pair(level[index], level[index + 1]);
+      level[index / 2] = left && right ? mix_hash(*left, *right) : left ? left : right;
     }
-    level.resize((level.size() + 1) / 2);
+    level.resize(level.size() / 2);
   }
-  return level.front();
+  return *level.front();
 }
 
-std::int64_t SymbolicJob::get_task_count(std::int64_t /*segment_id*/) const {
-  return shape_.tasks_per_segment;
+std::int64_t SymbolicJob::get_task_count(std::int64_t segment_id) const {
+  return shape_.has_edge_partials && segment_id % 2 == 0 ? 1 : shape_.tasks_per_segment;
+}
+
+MergeTree SymbolicJob::build_merge_tree(std::int64_t segment_id) const {
+  if (shape_.first_ordinal == 0) {
+    return MergeTree(get_task_count(segment_id));
+  }
+  std::vector<std::int32_t> ordinals(get_task_count(segment_id));
+  std::iota(ordinals.begin(), ordinals.end(), shape_.first_ordinal);
+  return {std::move(ordinals), /*tile_count=*/1};
+}
+
+std::vector<TaskId> SymbolicJob::list_edge_tasks(std::int64_t segment_id) const {
+  std::vector<TaskId> tasks;
+  if (shape_.has_edge_partials && segment_id % 2 == 0) {
+    if (segment_id > 0) {
+      tasks.push_back({segment_id - 1, shape_.tasks_per_segment - 1});
+    }
+    if (segment_id + 1 < shape_.segment_count) {
+      tasks.push_back({segment_id + 1, 0});
+    }
+  }
+  return tasks;
 }
 
 TaskLocation SymbolicJob::locate_task(TaskId task) const {
@@ -150,7 +175,9 @@ std::vector<std::int64_t> SymbolicJob::list_run_segment_ids(TaskId task) const {
 }
 
 std::size_t SymbolicJob::get_work_memory_bytes(const Work& work) const {
-  return shape_.work_memory_bytes + get_partial_memory_bytes(work.task.segment_id);
+  const std::int64_t segment_id = work.task.segment_id;
+  return shape_.work_memory_bytes +
+         (1 + list_edge_tasks(segment_id).size()) * get_partial_memory_bytes(segment_id);
 }
 
 std::size_t SymbolicJob::get_partial_memory_bytes(std::int64_t /*segment_id*/) const {

@@ -43,6 +43,11 @@ struct JobShape {
   bool is_small = false;
   std::int64_t segment_count = 1;
   std::int64_t tasks_per_segment = 1;
+  /// The ordinal of each segment's first task in its merge tree.
+  std::int32_t first_ordinal = 0;
+  /// If true, each even segment has a single task, which also computes the partials of the nearest
+  /// tasks of the adjacent segments. Requires a merge stage, and at least 2 tasks per segment.
+  bool has_edge_partials = false;
   std::uint64_t task_input_bytes = 64'000'000;
   /// The task stages. The input of the first is compressed, and its cost includes reading.
   std::vector<StageShape> stages = {{0.29, 0.35}, {1.1, 0.03}, {0.7, 0.1}, {0.11, 0.02}};
@@ -72,7 +77,11 @@ struct JobShape {
   std::string group_id;
 
   [[nodiscard]] double get_input_bytes() const {
-    return static_cast<double>(segment_count * tasks_per_segment * task_input_bytes);
+    // An edge task's input is part of that of its producer.
+    const std::int64_t task_count =
+        has_edge_partials ? (segment_count + 1) / 2 + segment_count / 2 * (tasks_per_segment - 2)
+                          : segment_count * tasks_per_segment;
+    return static_cast<double>(task_count * task_input_bytes);
   }
   [[nodiscard]] double get_result_bytes() const {
     return static_cast<double>(segment_count * result_frame_count * result_frame_bytes);
@@ -104,6 +113,8 @@ class SymbolicJob : public JobDescription {
   [[nodiscard]] const ChainProfile& get_chain_profile() const override { return profile_; }
   [[nodiscard]] std::int64_t get_segment_count() const override { return shape_.segment_count; }
   [[nodiscard]] std::int64_t get_task_count(std::int64_t segment_id) const override;
+  [[nodiscard]] MergeTree build_merge_tree(std::int64_t segment_id) const override;
+  [[nodiscard]] std::vector<TaskId> list_edge_tasks(std::int64_t segment_id) const override;
   [[nodiscard]] TaskLocation locate_task(TaskId task) const override;
   [[nodiscard]] std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override;
   [[nodiscard]] ScanKey get_scan_key(TaskId task) const override;

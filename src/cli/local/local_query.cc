@@ -1,9 +1,8 @@
 #include "cli/local/local_query.h"
 
-#include <bit>
-
 #include "client/query/destination.h"
 #include "plan/executor.h"
+#include "plan/work_regions.h"
 #include "result/output_attributes.h"
 
 namespace nearcut {
@@ -19,22 +18,22 @@ class LocalExecutor final : private WorkEnvironment {
     if (task_count == 1) {
       return execute_work({{segment_id, 0}});
     }
-    NEARCUT_ASSIGN_OR_RETURN(partial_, merge_tasks(segment_id, {0, task_count}));
+    NEARCUT_ASSIGN_OR_RETURN(
+        partial_, merge_tasks(segment_id, build_merge_tree(plan_, segment_id), {0, task_count}));
     return execute_work({{segment_id, 0}, WorkInput::root_partial});
   }
 
  private:
   /// Returns the partial of the node of the merge tree that covers `tasks`.
-  Result<Block> merge_tasks(std::int64_t segment_id, IndexRange tasks) {
+  Result<Block> merge_tasks(std::int64_t segment_id, const MergeTree& tree, IndexRange tasks) {
     if (tasks.size() == 1) {
       NEARCUT_RETURN_IF_ERROR(
           execute_work({{segment_id, tasks.begin}, WorkInput::segments, WorkOutput::partial}));
       return std::move(partial_);
     }
-    const std::int64_t middle =
-        tasks.begin + static_cast<std::int64_t>(std::bit_floor<std::uint64_t>(tasks.size() - 1));
-    NEARCUT_ASSIGN_OR_RETURN(Block left, merge_tasks(segment_id, {tasks.begin, middle}));
-    NEARCUT_ASSIGN_OR_RETURN(const Block right, merge_tasks(segment_id, {middle, tasks.end}));
+    const std::int64_t middle = tree.get_left_child(tasks).end;
+    NEARCUT_ASSIGN_OR_RETURN(Block left, merge_tasks(segment_id, tree, {tasks.begin, middle}));
+    NEARCUT_ASSIGN_OR_RETURN(const Block right, merge_tasks(segment_id, tree, {middle, tasks.end}));
     NEARCUT_RETURN_IF_ERROR(merge_partials(plan_, segment_id, left.get_bytes(), right.get_bytes()));
     return left;
   }

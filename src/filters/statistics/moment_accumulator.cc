@@ -113,7 +113,10 @@ HWY_INLINE void update_deviations(const MomentAccumulator& state, std::size_t in
     const DoubleVector scaled_offsets = hn::Mul(factors, offsets);
     add_where(mask, hn::Mul(offsets, shares), &state.covariate_means[index]);
     add_where(mask, hn::Mul(scaled_offsets, offsets), &state.squared_covariate_deviations[index]);
-    add_where(mask, hn::Mul(scaled_offsets, deviations), &state.deviation_products[index]);
+    add_where(
+        mask,
+        hn::IfThenElse(is_finite, hn::Mul(scaled_offsets, deviations), hn::Set(kDoubles, kNan)),
+        &state.deviation_products[index]);
   }
 }
 
@@ -389,38 +392,50 @@ void accumulate_row_total(const MomentAccumulator& state, std::int64_t index,
   }
 }
 
-void merge_moments(const MomentAccumulator left, const MomentAccumulator right) {
-  const DoubleVector zeros = hn::Zero(kDoubles);
-  for (std::size_t index = 0; index < left.running_means.size(); index += kDoubleLaneCount) {
-    const DoubleVector weights = load_weights(right, index);
-    update_deviations(
-        left, index, hn::Gt(weights, zeros), weights, load_cells(right.running_means, index),
-        right.covariate_means.empty() ? zeros : load_cells(right.covariate_means, index));
-  }
-  for (std::size_t index = 0; index < left.sums.size(); index += kDoubleLaneCount) {
-    update_sums(left, index, hn::Gt(load_counts(right, index), zeros), load_sums(right, index));
-  }
-  const DoubleMask all_lanes = hn::Eq(zeros, zeros);
+/// Follows the updates that read the previous weights.
+HWY_INLINE void merge_other_arrays(const MomentAccumulator& left, const MomentAccumulator& right,
+                                   std::size_t index, DoubleMask mask) {
   for (const auto array :
        {&MomentAccumulator::weights, &MomentAccumulator::squared_deviations,
         &MomentAccumulator::squared_covariate_deviations, &MomentAccumulator::deviation_products}) {
-    const std::span<double> sums = left.*array;
-    const std::span<double> addends = right.*array;
-    for (std::size_t index = 0; index < sums.size(); index += kDoubleLaneCount) {
-      add_where(all_lanes, load_cells(addends, index), &sums[index]);
+    if (!(left.*array).empty()) {
+      add_where(mask, load_cells(right.*array, index), &(left.*array)[index]);
     }
   }
-  for (std::size_t index = 0; index < left.minima.size(); index += kDoubleLaneCount) {
-    update_extrema<select_smaller>(all_lanes, load_cells(right.minima, index), &left.minima[index]);
+  if (!left.minima.empty()) {
+    update_extrema<select_smaller>(mask, load_cells(right.minima, index), &left.minima[index]);
   }
-  for (std::size_t index = 0; index < left.maxima.size(); index += kDoubleLaneCount) {
-    update_extrema<select_larger>(all_lanes, load_cells(right.maxima, index), &left.maxima[index]);
+  if (!left.maxima.empty()) {
+    update_extrema<select_larger>(mask, load_cells(right.maxima, index), &left.maxima[index]);
   }
-  for (std::size_t index = 0; index < left.counts.size() && left.sums.empty();
-       index += kDoubleLaneCount) {
-    hn::Store(
-        hn::Add(hn::Load(kCounts, &left.counts[index]), hn::Load(kCounts, &right.counts[index])),
-        kCounts, &left.counts[index]);
+}
+
+void merge_moments(const MomentAccumulator left, const MomentAccumulator right) {
+  const DoubleVector zeros = hn::Zero(kDoubles);
+  const std::size_t cell_count = left.counts.size();
+  for (std::size_t index = 0; index < cell_count; index += kDoubleLaneCount) {
+    const DoubleVector counts = load_counts(right, index);
+    const DoubleMask mask =
+        hn::And(hn::Gt(counts, zeros),
+                hn::FirstN(kDoubles, std::min<std::size_t>(cell_count - index, kDoubleLaneCount)));
+    if (hn::AllFalse(kDoubles, mask)) {
+      continue;
+    }
+    if (!left.running_means.empty()) {
+      const DoubleVector weights = load_weights(right, index);
+      update_deviations(
+          left, index, hn::And(mask, hn::Gt(weights, zeros)), weights,
+          load_cells(right.running_means, index),
+          right.covariate_means.empty() ? zeros : load_cells(right.covariate_means, index));
+    }
+    if (left.sums.empty()) {
+      const DoubleVector totals =
+          hn::Add(load_counts(left, index), hn::IfThenElseZero(mask, counts));
+      hn::StoreU(hn::DemoteTo(kCounts, totals), kCounts, &left.counts[index]);
+    } else {
+      update_sums(left, index, mask, load_sums(right, index));
+    }
+    merge_other_arrays(left, right, index, mask);
   }
 }
 
@@ -448,6 +463,19 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace nearcut {
+namespace {
+
+constexpr std::array kRealArrays = {&MomentAccumulator::weights,
+                                    &MomentAccumulator::sums,
+                                    &MomentAccumulator::minima,
+                                    &MomentAccumulator::maxima,
+                                    &MomentAccumulator::running_means,
+                                    &MomentAccumulator::squared_deviations,
+                                    &MomentAccumulator::covariate_means,
+                                    &MomentAccumulator::squared_covariate_deviations,
+                                    &MomentAccumulator::deviation_products};
+
+}  // namespace
 
 MomentAccumulator allocate_moments(std::span<const Moment> moments, bool is_weighted,
                                    std::int64_t row_count, std::int64_t width, Arena& arena) {
@@ -483,6 +511,25 @@ MomentAccumulator allocate_moments(std::span<const Moment> moments, bool is_weig
 
 MomentAccumulator allocate_means(std::int64_t row_count, std::int64_t width, Arena& arena) {
   return allocate_moments(std::array{Moment::mean}, /*is_weighted=*/false, row_count, width, arena);
+}
+
+MomentAccumulator select_moment_rows(MomentAccumulator accumulator, IndexRange rows) {
+  const std::size_t offset = rows.begin * accumulator.row_stride;
+  const std::size_t cell_count = rows.size() * accumulator.row_stride;
+  accumulator.counts = accumulator.counts.subspan(offset, cell_count);
+  for (const auto array : kRealArrays) {
+    if (!(accumulator.*array).empty()) {
+      accumulator.*array = (accumulator.*array).subspan(offset, cell_count);
+    }
+  }
+  return accumulator;
+}
+
+void copy_moments(const MomentAccumulator& source, const MomentAccumulator& destination) {
+  std::ranges::copy(source.counts, destination.counts.begin());
+  for (const auto array : kRealArrays) {
+    std::ranges::copy(source.*array, (destination.*array).begin());
+  }
 }
 
 void reset_moments(const MomentAccumulator& accumulator) {

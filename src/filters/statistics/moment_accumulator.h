@@ -70,6 +70,12 @@ struct MinimumCoverage {
 [[nodiscard]] MomentAccumulator allocate_means(std::int64_t row_count, std::int64_t width,
                                                Arena& arena);
 
+/// Returns a view of `rows`, for the next two functions and merge_moments().
+[[nodiscard]] MomentAccumulator select_moment_rows(MomentAccumulator accumulator, IndexRange rows);
+
+/// Both have the same moments and width, and `destination` has at least as many rows.
+void copy_moments(const MomentAccumulator& source, const MomentAccumulator& destination);
+
 void reset_moments(const MomentAccumulator& accumulator);
 
 /// Adds the valid cells of the first rows.size() rows of `column` to `rows` of `accumulator`.
@@ -82,7 +88,8 @@ void accumulate_row_total(const MomentAccumulator& accumulator, std::int64_t row
                           std::span<const double> values, const std::uint64_t* validity,
                           const SampleProperties& properties);
 
-/// Adds the samples of `right` to `left`. Both have the same shape and moments.
+/// Adds the samples of `right` to `left`. Both have the same shape and moments. Where one has no
+/// sample, the result has the bits of the other.
 void merge_moments(const MomentAccumulator& left, const MomentAccumulator& right);
 
 /// Writes `rows` of one moment to the first rows of `output`. A count is int32. It and the total

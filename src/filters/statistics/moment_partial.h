@@ -29,11 +29,14 @@ struct MomentPartialLayout {
     return accumulators;
   }
 
+  /// The caller only reads the accumulators.
+  [[nodiscard]] std::vector<MomentAccumulator> view_constant_accumulators(ByteSpan partial) const {
+    return view_accumulators({const_cast<std::byte*>(partial.data()), partial.size()});
+  }
+
   void merge_partials(MutableByteSpan left, ByteSpan right) const {
     const auto left_accumulators = view_accumulators(left);
-    // merge_moments() only reads its right argument.
-    const auto right_accumulators =
-        view_accumulators({const_cast<std::byte*>(right.data()), right.size()});
+    const auto right_accumulators = view_constant_accumulators(right);
     for (std::size_t index = 0; index < variable_count; ++index) {
       merge_moments(left_accumulators[index], right_accumulators[index]);
     }

@@ -207,9 +207,6 @@ FilterPlanResult create_reduction_plan(const ReductionParameters& parameters,
   schema.grid.time = std::make_shared<Axis>(std::move(grouped.axis));
   NEARCUT_ASSIGN_OR_RETURN(TimeReduction reduction, bind_reduction(parameters, schema));
   reduction.groups = std::move(grouped.groups);
-  if (has_trend) {
-    reduction.step_covariates = compute_elapsed_years(input.grid);
-  }
   if (grouping.has_duration_weights) {
     NEARCUT_RETURN_IF_ERROR(check_time_axis(input.grid, "weights='duration'"));
     NEARCUT_ASSIGN_OR_RETURN(reduction.step_weights, compute_step_durations(arguments));

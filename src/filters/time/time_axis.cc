@@ -96,16 +96,6 @@ Result<std::vector<double>> compute_step_durations(const FilterArguments& argume
   return durations;
 }
 
-std::vector<double> compute_elapsed_years(const Grid& grid) {
-  const double year_seconds = get_mean_days_per_year(grid.calendar) * kSecondsPerDay;
-  std::vector<double> years(grid.time->size());
-  for (std::int64_t step = 0; step < grid.time->size(); ++step) {
-    years[step] =
-        (get_step_midpoint(*grid.time, step) - get_step_midpoint(*grid.time, 0)) / year_seconds;
-  }
-  return years;
-}
-
 std::optional<DateBounds> read_date_bounds(JsonObjectReader& reader, std::string_view key) {
   const Json* member = reader.find_member(key);
   if (member == nullptr) {

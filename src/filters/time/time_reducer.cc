@@ -10,6 +10,8 @@
 #include "filters/statistics/percentile.h"
 #include "filters/statistics/radix_selector.h"
 #include "filters/statistics/sample_store.h"
+#include "filters/time/time_axis.h"
+#include "filters/time/time_leaves.h"
 
 namespace nearcut {
 namespace {
@@ -57,13 +59,35 @@ PercentileMethod choose_percentile_method(const Schema& input, const TimeReducti
              : PercentileMethod::stored_samples;
 }
 
-class TimeReducerPlan final : public FilterPlan {
+/// Returns the covariate of a trend: the years from the first step of a period to each of its
+/// steps, which do not depend on the query's other periods. A climatology counts from its first
+/// step.
+std::vector<double> compute_trend_years(const Grid& grid, const TimeReduction& reduction) {
+  if (std::ranges::count(reduction.statistics, Moment::slope, &Statistic::moment) == 0) {
+    return {};
+  }
+  const TimeGroups& groups = reduction.groups;
+  const double year_seconds = get_mean_seconds(grid.calendar, PeriodUnit::year);
+  std::vector<double> years(grid.time->size());
+  for (std::int64_t step = 0; step < grid.time->size(); ++step) {
+    const std::int64_t group = groups.get_group(step);
+    const std::int64_t origin = groups.is_sequential() ? groups.get_ranks({group, group}).begin : 0;
+    years[step] = (get_step_midpoint(*grid.time, step) - get_step_midpoint(*grid.time, origin)) /
+                  year_seconds;
+  }
+  return years;
+}
+
+class TimeReducerPlan final : public TimeReductionPlan {
  public:
   TimeReducerPlan(const Schema& input, Schema output_schema, TimeReduction time_reduction)
-      : FilterPlan(std::move(output_schema)),
+      : TimeReductionPlan(std::move(output_schema)),
         input_schema(input),
         reduction(std::move(time_reduction)),
         percentile_method(choose_percentile_method(input, reduction)),
+        trend_years(compute_trend_years(input.grid, reduction)),
+        ordinals(compute_segment_ordinals(input)),
+        spans(list_leaf_spans(reduction.groups, ordinals)),
         moments_(list_moments(reduction.statistics)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
@@ -77,7 +101,7 @@ class TimeReducerPlan final : public FilterPlan {
   }
 
   std::unique_ptr<Filter> create_filter() const override;
-  std::unique_ptr<Filter> create_merging_filter(const Region&) const override;
+  std::unique_ptr<Filter> create_merging_filter(const Region& input_window) const override;
 
   double get_nanoseconds_per_input_cell() const override {
     // In the order of PercentileMethod, for one pass.
@@ -100,6 +124,26 @@ class TimeReducerPlan final : public FilterPlan {
     return {};
   }
 
+  const TimeGroups& get_groups() const override { return reduction.groups; }
+  std::span<const std::int32_t> get_segment_ordinals() const override { return ordinals; }
+
+  Block extract_partial(const Region& output_region, ByteSpan partial,
+                        IndexRange groups) const override {
+    const MomentPartialLayout layout = get_layout(output_region, groups.size());
+    Block part(layout.measure_bytes());
+    const auto destinations = layout.view_accumulators(part.get_bytes());
+    const auto sources =
+        get_layout(output_region, output_region.time.size()).view_constant_accumulators(partial);
+    const std::int64_t first_row =
+        (groups.begin - output_region.time.begin) * output_region.lat.size();
+    for (std::size_t index = 0; index < sources.size(); ++index) {
+      reset_moments(destinations[index]);
+      copy_moments(select_moment_rows(sources[index], {first_row, first_row + layout.row_count}),
+                   destinations[index]);
+    }
+    return part;
+  }
+
   MomentPartialLayout get_layout(const Region& region, std::int64_t group_count) const {
     return {reduction.variable_indices.size(), moments_, !reduction.step_weights.empty(),
             group_count * region.lat.size(), region.lon.size()};
@@ -108,6 +152,9 @@ class TimeReducerPlan final : public FilterPlan {
   const Schema& input_schema;
   const TimeReduction reduction;
   const PercentileMethod percentile_method;
+  const std::vector<double> trend_years;
+  const std::vector<std::int32_t> ordinals;
+  const std::vector<LeafSpan> spans;
 
  private:
   std::vector<Moment> moments_;
@@ -116,11 +163,12 @@ class TimeReducerPlan final : public FilterPlan {
 class TimeReducer final : public Filter {
  public:
   /// A streaming reducer holds one group, and writes it when a later one starts. Any other holds
-  /// all groups of its region.
-  TimeReducer(const TimeReducerPlan& plan, bool is_streaming)
+  /// all groups of its region. Only `input_steps` arrive.
+  TimeReducer(const TimeReducerPlan& plan, bool is_streaming, IndexRange input_steps)
       : plan_(plan),
         reduction_(plan.reduction),
         is_streaming_(is_streaming),
+        input_steps_(input_steps),
         output_buffer_(plan.get_output_schema()) {
     if (plan.percentile_method == PercentileMethod::stored_samples) {
       sample_stores_.resize(reduction_.variable_indices.size());
@@ -139,6 +187,13 @@ class TimeReducer final : public Filter {
     held_groups_ = {region_.time.begin, is_streaming_ ? region_.time.begin + 1 : region_.time.end};
     partial_ = arena.allocate_array<std::byte>(
         plan_.get_layout(region_, held_groups_.size()).measure_bytes());
+    const TimeGroups& groups = reduction_.groups;
+    slot_count_ = count_subtree_slots(
+        plan_.spans, region_.time,
+        groups.is_sequential() ? intersect_ranges(input_steps_, groups.get_ranks(region_.time))
+                               : input_steps_);
+    slot_memory_ = arena.allocate_array<std::byte>(
+        slot_count_ == 0 ? 0 : plan_.get_layout(region_, slot_count_).measure_bytes());
     Region buffered = region_;
     if (!is_streaming_) {
       const std::int64_t row_count =
@@ -161,6 +216,11 @@ class TimeReducer final : public Filter {
   Status init(const Region&) override {
     accumulators_ = plan_.get_layout(region_, held_groups_.size()).view_accumulators(partial_);
     std::ranges::for_each(accumulators_, reset_moments);
+    if (slot_count_ > 0) {
+      slot_accumulators_ = plan_.get_layout(region_, slot_count_).view_accumulators(slot_memory_);
+    }
+    slots_ = {region_.time, input_steps_.end};
+    span_ = nullptr;
     for (auto& [column_index, selector] : selectors_by_column_) {
       selector.reset_cells();
     }
@@ -179,16 +239,29 @@ class TimeReducer final : public Filter {
 
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
     const std::int64_t group = reduction_.groups.get_group(input.time_index);
+    if (span_ != nullptr && input.time_index >= span_->end_step) {
+      end_span();
+    }
     while (!held_groups_.contains(group)) {
       NEARCUT_RETURN_IF_ERROR(advance_group(output));
     }
     if (pass_index_ == 0) {
+      if (span_ == nullptr) {
+        begin_span(input.time_index);
+      }
       accumulate_buffer(input, group);
     }
     for (auto& [column_index, selector] : selectors_by_column_) {
       const std::size_t index = column_index / reduction_.statistics.size();
       selector.add_rows(get_rows(group, input.lat),
                         input.columns[reduction_.variable_indices[index]]);
+    }
+    return {};
+  }
+
+  Status end_input(BufferSink&) override {
+    if (span_ != nullptr) {
+      end_span();
     }
     return {};
   }
@@ -223,6 +296,39 @@ class TimeReducer final : public Filter {
     return get_plane_rows(region_, group - held_groups_.begin, lat);
   }
 
+  /// Returns the accumulator and the rows of a subtree of `group`.
+  std::pair<const MomentAccumulator&, IndexRange> locate_slot(std::size_t variable_index,
+                                                              std::int64_t group, std::int32_t slot,
+                                                              IndexRange lat) const {
+    if (slot == SubtreeSlots::kGroupSlot) {
+      return {accumulators_[variable_index], get_rows(group, lat)};
+    }
+    return {slot_accumulators_[variable_index], get_plane_rows(region_, slot, lat)};
+  }
+
+  MomentAccumulator view_slot(std::size_t variable_index, std::int32_t slot) const {
+    const auto [accumulator, rows] = locate_slot(variable_index, span_->group, slot, region_.lat);
+    return select_moment_rows(accumulator, rows);
+  }
+
+  void begin_span(std::int64_t step) {
+    span_ = &plan_.spans[find_leaf_span(plan_.spans, step)];
+    const auto [slot, is_new] = slots_.begin_span(*span_);
+    slot_ = slot;
+    for (std::size_t index = 0; is_new && index < accumulators_.size(); ++index) {
+      reset_moments(view_slot(index, slot));
+    }
+  }
+
+  void end_span() {
+    slots_.end_span(*span_, [this](std::int32_t left_slot, std::int32_t right_slot) {
+      for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+        merge_moments(view_slot(index, left_slot), view_slot(index, right_slot));
+      }
+    });
+    span_ = nullptr;
+  }
+
   std::int64_t get_first_rank() const { return reduction_.groups.get_ranks(held_groups_).begin; }
 
   /// Requires equal weights.
@@ -235,8 +341,8 @@ class TimeReducer final : public Filter {
     if (!reduction_.step_weights.empty()) {
       properties.weight = reduction_.step_weights[input.time_index];
     }
-    if (!reduction_.step_covariates.empty()) {
-      properties.covariate = reduction_.step_covariates[input.time_index];
+    if (!plan_.trend_years.empty()) {
+      properties.covariate = plan_.trend_years[input.time_index];
     }
     if (reduction_.covariate_index) {
       unpack_column(input.columns[*reduction_.covariate_index],
@@ -255,7 +361,8 @@ class TimeReducer final : public Filter {
                           pair_validity_.first(get_word_count(input)));
         column.validity = pair_validity_.data();
       }
-      accumulate_moments(accumulators_[index], get_rows(group, input.lat), column, properties);
+      const auto [accumulator, rows] = locate_slot(index, group, slot_, input.lat);
+      accumulate_moments(accumulator, rows, column, properties);
       if (!sample_stores_.empty()) {
         sample_stores_[index].store_rows(
             reduction_.groups.get_rank(input.time_index) - get_first_rank(),
@@ -345,11 +452,20 @@ class TimeReducer final : public Filter {
   const TimeReducerPlan& plan_;
   const TimeReduction& reduction_;
   const bool is_streaming_;
+  const IndexRange input_steps_;
   OutputBuffer output_buffer_;
   Region region_;
   IndexRange held_groups_;
   MutableByteSpan partial_;
   std::vector<MomentAccumulator> accumulators_;
+  SubtreeSlots slots_;
+  std::int64_t slot_count_ = 0;
+  MutableByteSpan slot_memory_;
+  /// Has the rows of the region once per slot.
+  std::vector<MomentAccumulator> slot_accumulators_;
+  /// The span that is being accumulated, if any, and its slot.
+  const LeafSpan* span_ = nullptr;
+  std::int32_t slot_ = SubtreeSlots::kGroupSlot;
   std::span<double> covariates_;
   std::span<std::uint64_t> pair_validity_;
   std::vector<SampleStore> sample_stores_;
@@ -363,11 +479,12 @@ class TimeReducer final : public Filter {
 std::unique_ptr<Filter> TimeReducerPlan::create_filter() const {
   return std::make_unique<TimeReducer>(
       *this,
-      reduction.groups.is_sequential() && percentile_method != PercentileMethod::radix_selection);
+      reduction.groups.is_sequential() && percentile_method != PercentileMethod::radix_selection,
+      IndexRange{0, std::ssize(ordinals)});
 }
 
-std::unique_ptr<Filter> TimeReducerPlan::create_merging_filter(const Region&) const {
-  return std::make_unique<TimeReducer>(*this, /*is_streaming=*/false);
+std::unique_ptr<Filter> TimeReducerPlan::create_merging_filter(const Region& input_window) const {
+  return std::make_unique<TimeReducer>(*this, /*is_streaming=*/false, input_window.time);
 }
 
 }  // namespace

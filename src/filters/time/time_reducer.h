@@ -6,6 +6,7 @@
 
 #include "filters/statistics/statistic.h"
 #include "filters/time/periods.h"
+#include "memory/block_pool.h"
 #include "stream/filter.h"
 
 namespace nearcut {
@@ -23,6 +24,21 @@ struct TimeReduction {
   std::vector<double> step_covariates;
   /// The input variable that is the covariate. Cells in which it is missing are skipped.
   std::optional<std::size_t> covariate_index;
+};
+
+/// The properties of a time reducer by which the planner divides it between tasks.
+class TimeReductionPlan : public FilterPlan {
+ public:
+  using FilterPlan::FilterPlan;
+
+  [[nodiscard]] virtual const TimeGroups& get_groups() const = 0;
+  /// Returns compute_segment_ordinals() of the input. The bits of the output are canonical if each
+  /// input window is a node of the trie of these ordinals, and partials merge in that trie.
+  [[nodiscard]] virtual std::span<const std::int32_t> get_segment_ordinals() const = 0;
+  /// Returns the partial of `groups`, a part of `output_region.time`, from that of the whole
+  /// region.
+  [[nodiscard]] virtual Block extract_partial(const Region& output_region, ByteSpan partial,
+                                              IndexRange groups) const = 0;
 };
 
 /// `input_schema` must outlive the plan.

@@ -10,14 +10,13 @@ constexpr int kMaxTimeoutDoublings = 6;
 
 }  // namespace
 
-Time measure_merge_lag(const HeldPartials& partials, std::int64_t task_count, Time now) {
+Time measure_merge_lag(const HeldPartials& partials, const MergeTree& tree, Time now) {
   Time lag{};
   if (partials.size() < 2) {
     return lag;
   }
   for (const auto& [subtree, time] : partials) {
-    if (const auto sibling = partials.find(get_sibling(subtree, task_count));
-        sibling != partials.end()) {
+    if (const auto sibling = partials.find(get_sibling(subtree, tree)); sibling != partials.end()) {
       lag = std::max(lag, now - std::max(time, sibling->second));
     }
   }

@@ -17,8 +17,7 @@ struct CombinerLag {
   Time other{};
 };
 
-[[nodiscard]] Time measure_merge_lag(const HeldPartials& partials, std::int64_t task_count,
-                                     Time now);
+[[nodiscard]] Time measure_merge_lag(const HeldPartials& partials, const MergeTree& tree, Time now);
 
 /// Decides when one job replaces a combiner. That repeats some tasks, so each replacement doubles
 /// the timeouts.

@@ -26,7 +26,9 @@ struct JobContext {
   /// Returns nothing if the client's cursor holds the whole result segment.
   [[nodiscard]] std::optional<std::int64_t> find_first_missing_frame(
       std::int64_t segment_id) const {
-    return request.find_first_missing_frame ? request.find_first_missing_frame(segment_id) : 0;
+    return request.find_first_missing_frame
+               ? request.find_first_missing_frame(description.get_tile_index(segment_id))
+               : 0;
   }
 
   SchedulerContext& node;

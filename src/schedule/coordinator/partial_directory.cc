@@ -46,13 +46,13 @@ void PartialDirectory::discard_subtree(const Subtree& subtree, const RetainedPar
 }
 
 std::optional<RetainedPartial> PartialDirectory::find_largest(const Subtree& leaf,
-                                                              std::int64_t task_count) const {
+                                                              const MergeTree& tree) const {
   std::optional<RetainedPartial> largest;
-  for (Subtree subtree = leaf; !partials_.empty(); subtree = get_parent(subtree, task_count)) {
+  for (Subtree subtree = leaf; !partials_.empty(); subtree = get_parent(subtree, tree)) {
     if (const auto entry = partials_.find(subtree); entry != partials_.end()) {
       largest = entry->second;
     }
-    if (subtree.get_task_count() == task_count) {
+    if (subtree.get_task_count() == tree.get_task_count()) {
       break;
     }
   }

@@ -31,9 +31,9 @@ class PartialDirectory {
   /// Discards the partials inside `subtree`, except `kept`.
   void discard_subtree(const Subtree& subtree, const RetainedPartial& kept = {});
 
-  /// Returns the largest partial that contains `leaf`, in a tree of `task_count` leaves.
+  /// Returns the largest partial that contains `leaf`.
   [[nodiscard]] std::optional<RetainedPartial> find_largest(const Subtree& leaf,
-                                                            std::int64_t task_count) const;
+                                                            const MergeTree& tree) const;
   /// Returns true if a node other than `combiner` has saved `subtree`.
   [[nodiscard]] bool has_checkpoint(const Subtree& subtree, const Session& combiner) const;
 

@@ -47,9 +47,14 @@ PlacementModel::PlacementModel(const JobDescription& job, const StoredRatios& st
       stages_(profile_.task_stage_count),
       is_result_compressed_(is_result_compressed),
       cost_factors_(cost_factors) {
-  const std::int64_t segment_id = job.get_segment_count() / 2;
-  const double task_count = static_cast<double>(job.get_segment_count()) *
-                            static_cast<double>(job.get_task_count(segment_id));
+  std::int64_t segment_id = job.get_segment_count() / 2;
+  double task_count = static_cast<double>(job.get_segment_count()) *
+                      static_cast<double>(job.get_task_count(segment_id));
+  if (profile_.has_edge_partials) {
+    // Only the task of every other segment runs.
+    segment_id -= segment_id > 0 && job.get_task_count(segment_id) > 1 ? 1 : 0;
+    task_count = static_cast<double>(job.get_segment_count()) / 2;
+  }
   task_input_bytes_ = profile_.input_bytes / task_count;
   partial_bytes_ =
       static_cast<double>(job.get_partial_memory_bytes(segment_id)) / task_input_bytes_;

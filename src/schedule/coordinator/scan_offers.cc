@@ -77,6 +77,9 @@ std::vector<std::int64_t> ScanOffers::list_segments(const ScanKey& key) {
       }
     }
   }
+  for (std::int64_t& id : segment_ids) {
+    id = description_.get_segment_id(id);
+  }
   return segment_ids;
 }
 
@@ -88,7 +91,8 @@ void ScanOffers::build_axis_boxes() {
   std::int64_t stride = description_.get_segment_count();
   for (std::size_t axis = 0; axis < counts.size(); ++axis) {
     stride /= counts[axis];
-    for (std::int64_t segment_id = 0; segment_id < counts[axis] * stride; segment_id += stride) {
+    for (std::int64_t index = 0; index < counts[axis]; ++index) {
+      const std::int64_t segment_id = description_.get_segment_id(index * stride);
       const TaskId last_task{segment_id, description_.get_task_count(segment_id) - 1};
       axis_boxes_[axis].push_back({.first = description_.get_scan_key({segment_id, 0}).indices,
                                    .last = description_.get_scan_key(last_task).indices});

@@ -26,7 +26,7 @@ std::vector<std::int64_t> list_tasks_inside(const std::set<std::int64_t>& task_i
 void SegmentTable::handle_segment_opened(const wire::SegmentSlots& grant) {
   Segment* segment = find_segment(grant.segment_id(), grant.segment_epoch());
   if (segment != nullptr && segment->slot_count == 0) {
-    expected_task_count_ -= segment->task_count;
+    expected_task_count_ -= segment->get_expected_task_count();
     segment->slot_count = grant.slot_count();
     segment->open_time = job_.node.now;
     filling_segment_ids_.insert(segment->id);
@@ -36,7 +36,7 @@ void SegmentTable::handle_segment_opened(const wire::SegmentSlots& grant) {
 void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
   const Subtree subtree = decode_subtree(event.subtree());
   Segment* segment = find_segment(subtree.segment_id, event.segment_epoch());
-  if (segment == nullptr || !is_tree_node(subtree, segment->task_count) ||
+  if (segment == nullptr || !segment->tree.is_node(subtree.get_tasks()) ||
       find_covering_entry(segment->held_partials, subtree) != segment->held_partials.end()) {
     return;
   }
@@ -50,7 +50,8 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
     dispatcher_.finish_task({segment->id, task_index});
   }
   set_move_times(*segment);
-  job_.statistics.restored_partial_count += segment->restorations.contains(subtree) ? 1 : 0;
+  job_.statistics.restored_partial_count +=
+      !segment->is_edge && segment->restorations.contains(subtree) ? 1 : 0;
   release_restorations(*segment, subtree);
   if (subtree == segment->get_root()) {
     segment->progress_time = job_.node.now;
@@ -64,7 +65,7 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
 void SegmentTable::handle_retained_partial(const RetainedPartial& partial) {
   const Subtree& subtree = partial.subtree;
   const auto entry = segments_.find(subtree.segment_id);
-  if (entry == segments_.end() || !is_tree_node(subtree, entry->second.task_count)) {
+  if (entry == segments_.end() || !entry->second.tree.is_node(subtree.get_tasks())) {
     opened_.has_segment(subtree.segment_id) ? directory_.discard_partial(partial)
                                             : directory_.add_partial(partial);
     return;
@@ -88,9 +89,10 @@ void SegmentTable::handle_scan_offer(const ScanOffer& offer) {
   const auto lacks_tasks = [&](std::int64_t segment_id) {
     const auto entry = segments_.find(segment_id);
     return entry == segments_.end()
-               ? !opened_.has_segment(segment_id) && opened_.can_add_early_segment()
-               : !entry->second.is_delivered &&
-                     entry->second.next_task_index < entry->second.task_count;
+               ? !opened_.has_segment(segment_id) && opened_.can_add_early_segment() &&
+                     list_producers(segment_id).empty()
+               : !entry->second.is_delivered && !entry->second.is_edge &&
+                     entry->second.next_task_index < entry->second.get_task_count();
   };
   // Several result segments can read one input segment, so both steps may apply.
   const bool has_joined = !is_paused_ && dispatcher_.join_scan(offer);
@@ -142,6 +144,7 @@ void SegmentTable::handle_execution_progress(const Execution& execution) {
     segment.is_delivered = true;
     ++job_.statistics.completed_segment_count;
     delivered_segments_.emplace_back(job_.results.get_delivered_count(), segment.id);
+    release_edge_segments(segment.id);
   } else if (execution.kind == ExecutionKind::task &&
              segment.unfinished_tasks.contains(execution.subtree.begin)) {
     segment.send_times_by_task.try_emplace(execution.subtree.begin, job_.node.now);
@@ -240,7 +243,7 @@ Session* SegmentTable::select_lagging_combiner() {
 
 CombinerLag SegmentTable::measure_combiner_lag(const Segment& segment) const {
   const Time now = job_.node.now;
-  CombinerLag lag{.merge = measure_merge_lag(segment.held_partials, segment.task_count, now)};
+  CombinerLag lag{.merge = measure_merge_lag(segment.held_partials, segment.tree, now)};
   if (segment.slot_count == 0) {
     lag.other = now - segment.open_time;
   } else if (const Execution* root = job_.executions.find_execution(segment.finalization_id);
@@ -308,7 +311,7 @@ double SegmentTable::get_partial_progress() const {
     for (const auto& [subtree, unused] : segment.held_partials) {
       progress += segment.is_delivered ? 0
                                        : static_cast<double>(subtree.get_task_count()) /
-                                             static_cast<double>(segment.task_count);
+                                             static_cast<double>(segment.get_task_count());
     }
   }
   return progress;
@@ -357,14 +360,16 @@ std::int64_t SegmentTable::estimate_link_bytes(TaskId task, const Route& route,
 }
 
 std::size_t SegmentTable::count_active_segments() const {
-  return segments_.size() - delivered_segments_.size() - unassigned_segment_ids_.size();
+  return segments_.size() - delivered_segments_.size() - unassigned_segment_ids_.size() -
+         awaited_producers_.size();
 }
 
 bool SegmentTable::can_open_segment() const {
   // Roots that wait for a slow client hold combiner memory, so their number is bounded too.
   return !is_paused_ && opened_.get_next_id() < job_.description.get_segment_count() &&
-         std::ssize(segments_) < std::max(kMinOpenSegmentLimit, kOpenSegmentsPerWaitingTask *
-                                                                    dispatcher_.get_capacity()) &&
+         std::ssize(segments_) - std::ssize(awaited_producers_) <
+             std::max(kMinOpenSegmentLimit,
+                      kOpenSegmentsPerWaitingTask * dispatcher_.get_capacity()) &&
          unassigned_segment_ids_.empty() &&
          count_active_segments() < max_active_segment_count_.value_or(SIZE_MAX) &&
          dispatcher_.get_free_capacity() > expected_task_count_ &&
@@ -401,16 +406,24 @@ void SegmentTable::open_segment(std::int64_t segment_id) {
     answer_offers(segment_id);
     return;
   }
-  Segment& segment =
-      segments_[segment_id] = {.id = segment_id,
-                               .task_count = job_.description.get_task_count(segment_id),
-                               .next_frame_index = *first_frame_index};
+  Segment& segment = segments_[segment_id] = {.id = segment_id,
+                                              .tree = job_.description.build_merge_tree(segment_id),
+                                              .next_frame_index = *first_frame_index};
+  if (segment.get_task_count() > 1) {
+    std::vector<std::int64_t> producer_ids = list_producers(segment_id);
+    segment.is_edge = !producer_ids.empty();
+    std::erase_if(producer_ids, [this](std::int64_t id) { return is_segment_delivered(id); });
+    if (!producer_ids.empty()) {
+      awaited_producers_[segment_id] = std::move(producer_ids);
+      return;
+    }
+  }
   // A single task needs a combiner only to run the stages after the merge behind the link.
   const bool has_remote_root =
       job_.description.get_chain_profile().can_separate_root() &&
       job_.model.combines_on_compute() &&
       get_min_combine_bytes(job_.description, segment_id) <= job_.request.min_combine_pool_bytes;
-  if (segment.task_count > 1 || has_remote_root) {
+  if (segment.get_task_count() > 1 || has_remote_root) {
     request_slots(segment);
   } else {
     segment.unfinished_tasks.insert(segment.next_task_index++);
@@ -419,11 +432,61 @@ void SegmentTable::open_segment(std::int64_t segment_id) {
   }
 }
 
+std::vector<std::int64_t> SegmentTable::list_producers(std::int64_t segment_id) const {
+  const JobDescription& job = job_.description;
+  std::vector<std::int64_t> producer_ids;
+  for (const std::int64_t id : {segment_id - 1, segment_id + 1}) {
+    if (job.get_chain_profile().has_edge_partials && id >= 0 && id < job.get_segment_count() &&
+        std::ranges::count(job.list_edge_tasks(id), segment_id, &TaskId::segment_id) > 0) {
+      producer_ids.push_back(id);
+    }
+  }
+  return producer_ids;
+}
+
+bool SegmentTable::is_segment_delivered(std::int64_t segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  return entry != segments_.end()
+             ? entry->second.is_delivered
+             : opened_.has_segment(segment_id) || !job_.find_first_missing_frame(segment_id);
+}
+
+void SegmentTable::release_edge_segments(std::int64_t producer_id) {
+  for (const TaskId task : job_.description.list_edge_tasks(producer_id)) {
+    if (const auto entry = awaited_producers_.find(task.segment_id);
+        entry != awaited_producers_.end()) {
+      std::erase(entry->second, producer_id);
+      if (entry->second.empty()) {
+        awaited_producers_.erase(entry);
+        unassigned_segment_ids_.insert(task.segment_id);
+      }
+    } else if (!is_paused_ && !opened_.has_segment(task.segment_id) &&
+               opened_.can_add_early_segment()) {
+      // The producer has joined another job's scan, far ahead of the other segments.
+      open_segment(task.segment_id);
+    }
+  }
+}
+
+Session* SegmentTable::select_combiner(const Segment& segment) {
+  for (const std::int64_t task_index : {std::int64_t{0}, segment.get_task_count() - 1}) {
+    const auto partial =
+        segment.is_edge ? directory_.find_largest(make_leaf({segment.id, task_index}), segment.tree)
+                        : std::nullopt;
+    if (Session* node = partial ? partial->node : nullptr;
+        node != nullptr && job_.sessions.is_usable(*node) && !node->peer->should_avoid() &&
+        !node->has_stalled_merge && node->is_compute_node == job_.model.combines_on_compute()) {
+      return node;
+    }
+  }
+  return job_.router.select_combiner(segment.id);
+}
+
 void SegmentTable::set_move_times(Segment& segment) {
   const Time now = job_.node.now;
   segment.first_partial_time = segment.first_partial_time.value_or(now);
-  if (segment.next_task_index < segment.task_count ||
-      2 * std::ssize(segment.unfinished_tasks) > segment.task_count ||
+  if (segment.next_task_index < segment.get_task_count() ||
+      2 * std::ssize(segment.unfinished_tasks) > segment.get_task_count() ||
       std::exchange(segment.has_move_times, true)) {
     return;
   }
@@ -434,19 +497,19 @@ void SegmentTable::set_move_times(Segment& segment) {
 }
 
 void SegmentTable::request_slots(Segment& segment) {
-  Session* combiner = job_.router.select_combiner(segment.id);
+  Session* combiner = select_combiner(segment);
   if (combiner == nullptr) {
     unassigned_segment_ids_.insert(segment.id);
     return;
   }
   segment.destination = {combiner, ++last_segment_epoch_};
   ++combiner->combined_segment_count;
-  expected_task_count_ += segment.task_count;
+  expected_task_count_ += segment.get_expected_task_count();
   wire::SegmentSlots& request = *job_.sessions.add_command(*combiner).mutable_open_segment();
   request.set_segment_id(segment.id);
   request.set_segment_epoch(last_segment_epoch_);
   request.set_slot_count(
-      std::min(segment.task_count + 1, kSlotsPerWaitingTask * dispatcher_.get_capacity()));
+      std::min(segment.get_task_count() + 1, kSlotsPerWaitingTask * dispatcher_.get_capacity()));
 }
 
 void SegmentTable::create_tasks() {
@@ -454,7 +517,7 @@ void SegmentTable::create_tasks() {
        id != filling_segment_ids_.end() && dispatcher_.get_free_capacity() > 0;) {
     Segment& segment = segments_.at(*id);
     create_segment_tasks(segment);
-    if (segment.next_task_index < segment.task_count) {
+    if (segment.next_task_index < segment.get_task_count()) {
       ++id;
     } else {
       id = filling_segment_ids_.erase(id);
@@ -471,7 +534,8 @@ void SegmentTable::create_tasks() {
 void SegmentTable::create_segment_tasks(Segment& segment) {
   // One slot stays free for a hedged execution.
   const std::int64_t spare_slot_count = segment.hedged_tasks.empty() ? 1 : 0;
-  while (segment.next_task_index < segment.task_count && dispatcher_.get_free_capacity() > 0) {
+  while (segment.next_task_index < segment.get_task_count() &&
+         dispatcher_.get_free_capacity() > 0) {
     const auto held = find_covering_entry(segment.held_partials,
                                           make_leaf({segment.id, segment.next_task_index}));
     if (held != segment.held_partials.end()) {
@@ -490,7 +554,7 @@ void SegmentTable::activate_task(Segment& segment, std::int64_t task_index) {
   if (find_covering_entry(segment.restorations, make_leaf(task)) != segment.restorations.end()) {
     return;
   }
-  const auto partial = directory_.find_largest(make_leaf(task), segment.task_count);
+  const auto partial = directory_.find_largest(make_leaf(task), segment.tree);
   if (partial && partial->is_saved && segment.slot_count > 0) {
     start_restoration(segment, *partial);
     return;
@@ -515,7 +579,7 @@ void SegmentTable::start_restoration(Segment& segment, const RetainedPartial& pa
 void SegmentTable::release_restorations(Segment& segment, const Subtree& subtree) {
   auto entry = segment.restorations.lower_bound({segment.id, subtree.begin, 0});
   while (entry != segment.restorations.end() && subtree.contains(entry->first)) {
-    job_.executions.release_execution(entry->second);
+    job_.executions.release_execution(entry->second, Urgency::deferrable);
     entry = segment.restorations.erase(entry);
   }
 }
@@ -543,8 +607,9 @@ void SegmentTable::start_checkpoints(Segment& segment) {
   const auto has_checkpoint = [&](const Subtree& subtree) {
     return segment.checkpoints.contains(subtree) || directory_.has_checkpoint(subtree, *combiner);
   };
-  const std::vector<Subtree> subtrees = checkpoint_policy_.select_subtrees(
-      segment.held_partials, segment.task_count, segment.open_time, std::cref(has_checkpoint));
+  const std::vector<Subtree> subtrees =
+      checkpoint_policy_.select_subtrees(segment.held_partials, segment.get_task_count(),
+                                         segment.open_time, std::cref(has_checkpoint));
   if (subtrees.empty()) {
     return;
   }
@@ -580,11 +645,12 @@ void SegmentTable::reset_segment(Segment& segment) {
   unfinalized_segment_ids_.erase(segment.id);
   if (segment.destination.combiner != nullptr) {
     --segment.destination.combiner->combined_segment_count;
-    expected_task_count_ -= segment.slot_count == 0 ? segment.task_count : 0;
+    expected_task_count_ -= segment.slot_count == 0 ? segment.get_expected_task_count() : 0;
   }
   filling_segment_ids_.erase(segment.id);
   segment = {segment.id,
-             segment.task_count,
+             std::move(segment.tree),
+             segment.is_edge,
              segment.next_frame_index,
              segment.is_delivered,
              segment.finalization_failure_count,
@@ -603,6 +669,7 @@ void SegmentTable::close_segment(Segment& segment) {
   const Subtree root = segment.get_root();
   release_combiner(segment);
   directory_.discard_subtree(root);
+  awaited_producers_.erase(root.segment_id);
   segments_.erase(root.segment_id);
 }
 

@@ -17,6 +17,10 @@ namespace nearcut::schedule {
 /// The open result segments of one job. It opens first those whose input other jobs are about to
 /// read, and otherwise the next in order. It creates a task only when the combiner has a slot for
 /// its partial, follows the merges, checkpoints them, and passes each result frame on once.
+///
+/// An edge segment has tasks whose partials the tasks of adjacent segments, its producers, also
+/// compute. It starts when those are delivered, and restores the partials like checkpoints. If one
+/// is lost, its task runs.
 class SegmentTable : private TaskOwner {
  public:
   explicit SegmentTable(JobContext& job)
@@ -65,7 +69,8 @@ class SegmentTable : private TaskOwner {
  private:
   struct Segment {
     std::int64_t id = 0;
-    std::int64_t task_count = 0;
+    MergeTree tree;
+    bool is_edge = false;
     std::int64_t next_frame_index = 0;
     bool is_delivered = false;
     int finalization_failure_count = 0;
@@ -94,7 +99,11 @@ class SegmentTable : private TaskOwner {
     std::map<Subtree, ExecutionId> checkpoints;
     ExecutionId finalization_id = 0;
 
-    [[nodiscard]] Subtree get_root() const { return {id, 0, task_count}; }
+    [[nodiscard]] Subtree get_root() const { return {id, 0, get_task_count()}; }
+    [[nodiscard]] std::int64_t get_task_count() const { return tree.get_task_count(); }
+    [[nodiscard]] std::int64_t get_expected_task_count() const {
+      return is_edge ? 0 : get_task_count();
+    }
     [[nodiscard]] std::int64_t get_free_slot_count() const {
       return slot_count - std::ssize(unfinished_tasks) - std::ssize(hedged_tasks) -
              std::ssize(held_partials);
@@ -114,6 +123,13 @@ class SegmentTable : private TaskOwner {
   [[nodiscard]] bool can_open_segment() const;
   [[nodiscard]] std::optional<std::int64_t> select_next_segment() const;
   void open_segment(std::int64_t segment_id);
+  /// Returns the producers of an edge segment, and nothing for any other.
+  [[nodiscard]] std::vector<std::int64_t> list_producers(std::int64_t segment_id) const;
+  [[nodiscard]] bool is_segment_delivered(std::int64_t segment_id) const;
+  /// Starts the edge segments that have been waiting only for `producer_id`.
+  void release_edge_segments(std::int64_t producer_id);
+  /// Prefers a node that has an edge partial, which then need not travel.
+  [[nodiscard]] Session* select_combiner(const Segment& segment);
   /// Requires that all tasks of the segment have been created.
   void answer_offers(std::int64_t segment_id);
   /// A node that lags would keep the segment's memory in use, and thus keep the job out of the
@@ -149,6 +165,8 @@ class SegmentTable : private TaskOwner {
   /// The segments that lack a combiner, and those with slots and uncreated tasks.
   std::set<std::int64_t> unassigned_segment_ids_;
   std::set<std::int64_t> filling_segment_ids_;
+  /// The edge segments that have not started, each with its undelivered producers.
+  std::map<std::int64_t, std::vector<std::int64_t>> awaited_producers_;
   /// The tasks of the segments that wait for slots.
   std::int64_t expected_task_count_ = 0;
   /// The segments with an undelivered root, and those among them without a finalization execution.

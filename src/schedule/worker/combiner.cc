@@ -13,10 +13,11 @@ Urgency get_held_partial_urgency(WorkerJob& job, const CombinedSegment& segment,
                                  const Subtree& subtree) {
   constexpr std::int64_t kSlotsPerUnreportedEvent = 32;
   const bool has_spare_slots =
-      segment.slot_count > segment.task_count ||
+      segment.slot_count > segment.tree.get_task_count() ||
       job.report.open_message().events_size() < segment.slot_count / kSlotsPerUnreportedEvent;
-  return has_spare_slots && subtree.get_task_count() < segment.task_count ? Urgency::deferrable
-                                                                          : Urgency::immediate;
+  return has_spare_slots && subtree.get_task_count() < segment.tree.get_task_count()
+             ? Urgency::deferrable
+             : Urgency::immediate;
 }
 
 }  // namespace
@@ -26,7 +27,7 @@ void Combiner::open_segment(const std::shared_ptr<WorkerJob>& job,
   const std::int64_t segment_id = request.segment_id();
   close_segment(*job, segment_id);
   CombinedSegment segment{.epoch = request.segment_epoch(),
-                          .task_count = job->description->get_task_count(segment_id),
+                          .tree = job->description->build_merge_tree(segment_id),
                           .slot_bytes = get_slot_bytes(*job->description, segment_id),
                           .slot_count = request.slot_count()};
   const std::size_t min_bytes = get_min_combine_bytes(*job->description, segment_id);
@@ -35,7 +36,7 @@ void Combiner::open_segment(const std::shared_ptr<WorkerJob>& job,
         {ErrorCode::resource_exhausted,
          fmt::format("merging the {} partials of result segment {} needs required_bytes={}, but "
                      "node '{}' has combine_pool_bytes={}",
-                     segment.task_count, segment_id, min_bytes, context_.options.node_id,
+                     segment.tree.get_task_count(), segment_id, min_bytes, context_.options.node_id,
                      pool_.get_limit_bytes())});
     return;
   }
@@ -82,7 +83,7 @@ void Combiner::receive_partial(const std::shared_ptr<WorkerJob>& job,
   if (entry == job->segments.end() || entry->second.epoch != header.segment_epoch()) {
     return;
   }
-  if (!is_tree_node(subtree, entry->second.task_count)) {
+  if (!entry->second.tree.is_node(subtree.get_tasks())) {
     return;
   }
   if (is_packed_partial(partial.get_bytes())) {
@@ -139,7 +140,7 @@ void Combiner::grant_slots() {
 
 std::size_t Combiner::WaitingSegment::get_min_bytes() const {
   const CombinedSegment& segment = job->segments.at(segment_id);
-  return get_min_slot_count(segment.task_count) * segment.slot_bytes;
+  return get_min_slot_count(segment.tree) * segment.slot_bytes;
 }
 
 std::vector<Combiner::WaitingSegment>::iterator Combiner::select_waiting_segment(
@@ -176,7 +177,7 @@ void Combiner::reserve_slots(std::vector<WaitingSegment>::iterator waiting,
   WorkerJob& job = *waiting->job;
   CombinedSegment& segment = job.segments.at(waiting->segment_id);
   segment.slot_count = std::max(
-      get_min_slot_count(segment.task_count),
+      get_min_slot_count(segment.tree),
       std::min<std::int64_t>(segment.slot_count, available_bytes / 2 / segment.slot_bytes));
   resize_reservation(job, segment.reserved_bytes, segment.slot_count * segment.slot_bytes);
   wire::SegmentSlots& grant = *job.add_event().mutable_segment_opened();
@@ -225,11 +226,11 @@ void Combiner::insert_partial(const std::shared_ptr<WorkerJob>& job, CombinedSeg
 
   SharedBlock& inserted = replace_descendants(segment.partials, subtree);
   inserted = share_block(std::move(partial));
-  if (subtree.get_task_count() == segment.task_count) {
+  if (subtree.get_task_count() == segment.tree.get_task_count()) {
     resize_reservation(*job, segment.reserved_bytes, segment.slot_bytes);
     return;
   }
-  const auto sibling = segment.partials.find(get_sibling(subtree, segment.task_count));
+  const auto sibling = segment.partials.find(get_sibling(subtree, segment.tree));
   if (sibling == segment.partials.end() || !sibling->second) {
     return;
   }
@@ -242,7 +243,7 @@ void Combiner::insert_partial(const std::shared_ptr<WorkerJob>& job, CombinedSeg
   if (sibling->first.begin < subtree.begin) {
     std::swap(request.left, request.right);
   }
-  const Subtree parent = get_parent(subtree, segment.task_count);
+  const Subtree parent = get_parent(subtree, segment.tree);
   replace_descendants(segment.partials, parent);
   merges_[request.work_id] = {job, parent};
   context_.host.start_merge(std::move(request));

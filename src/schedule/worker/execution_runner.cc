@@ -51,20 +51,15 @@ void ExecutionRunner::start_execution(const std::shared_ptr<WorkerJob>& job,
   queue_.add_execution(execution);
 }
 
-void ExecutionRunner::release_execution(WorkerJob& job, ExecutionId execution_id,
-                                        CheckpointStore& checkpoints) {
+void ExecutionRunner::release_execution(WorkerJob& job, ExecutionId execution_id) {
   WorkerExecution* execution = find_attached(job, execution_id);
   if (execution == nullptr) {
     return;
   }
   if (SharedBlock partial = execution->take_partial();
-      partial && checkpoints.count_own_partials(job) <
+      partial && checkpoints_.count_own_partials(job) <
                      kRetainedPartialsPerSlot * context_.options.work_slot_count) {
-    const std::size_t byte_count = get_credit_bytes(*job.description, *partial);
-    if (checkpoints.save_partial(job, execution->get_subtree(), std::move(partial), byte_count)) {
-      encode_subtree(execution->get_subtree(),
-                     *job.add_event(Urgency::deferrable).mutable_saved_partial());
-    }
+    save_partial(job, execution->get_subtree(), std::move(partial));
   }
   abandon_execution(*execution);
 }
@@ -116,6 +111,11 @@ void ExecutionRunner::handle_input_consumed(WorkId work_id) {
 
 void ExecutionRunner::handle_work_finished(WorkId work_id, const WorkOutcome& outcome) {
   WorkerExecution& execution = executions_.at(work_id);
+  if (execution.get_owner() != Owner::none) {
+    for (const auto& [task, partial] : outcome.edge_partials) {
+      save_partial(execution.get_job(), make_leaf(task), partial);
+    }
+  }
   if (execution.finish_work(outcome)) {
     advance_execution(execution);
   } else {
@@ -221,6 +221,13 @@ bool ExecutionRunner::adopt_orphan(WorkerJob& job, const wire::StartExecution& c
   execution.adopt_command(command);
   advance_execution(execution);
   return true;
+}
+
+void ExecutionRunner::save_partial(WorkerJob& job, const Subtree& leaf, SharedBlock partial) {
+  const std::size_t byte_count = get_credit_bytes(*job.description, *partial);
+  if (checkpoints_.save_partial(job, leaf, std::move(partial), byte_count) && job.is_session_open) {
+    encode_subtree(leaf, *job.add_event(Urgency::deferrable).mutable_saved_partial());
+  }
 }
 
 void ExecutionRunner::run_shared_scan(const std::vector<WorkerExecution*>& members) {

@@ -19,8 +19,10 @@ class ExecutionRunner {
  public:
   using PartialFinder = std::function<SharedBlock(const WorkerJob&, const Subtree&)>;
 
-  ExecutionRunner(SchedulerContext& context, PartialFinder find_partial)
+  ExecutionRunner(SchedulerContext& context, CheckpointStore& checkpoints,
+                  PartialFinder find_partial)
       : context_(context),
+        checkpoints_(checkpoints),
         find_partial_(std::move(find_partial)),
         pool_(context.options.work_pool_bytes),
         slots_(context),
@@ -31,9 +33,9 @@ class ExecutionRunner {
   void start_execution(const std::shared_ptr<WorkerJob>& job, const wire::StartExecution& command);
   /// These four methods ignore an unknown execution.
   ///
-  /// The partial of a finished task moves to `checkpoints` if they have free memory, so
+  /// The partial of a finished task moves to the CheckpointStore if that has free memory, so
   /// that it survives the loss of a combiner that has not been checkpointed since.
-  void release_execution(WorkerJob& job, ExecutionId execution_id, CheckpointStore& checkpoints);
+  void release_execution(WorkerJob& job, ExecutionId execution_id);
   void detach_execution(const WorkerJob& job, ExecutionId execution_id);
   void add_credit(const WorkerJob& job, const wire::Credit& credit);
   void receive_frame(const WorkerJob& job, const wire::Frame& header, Block frame);
@@ -65,6 +67,8 @@ class ExecutionRunner {
  private:
   [[nodiscard]] WorkerExecution* find_attached(const WorkerJob& job, ExecutionId execution_id);
   [[nodiscard]] bool adopt_orphan(WorkerJob& job, const wire::StartExecution& command);
+  /// Keeps the partial of a task if the CheckpointStore has room, and reports it.
+  void save_partial(WorkerJob& job, const Subtree& leaf, SharedBlock partial);
   void run_execution(WorkerExecution& execution);
   void run_shared_scan(const std::vector<WorkerExecution*>& members);
   [[nodiscard]] std::size_t get_available_bytes(const WorkerExecution& execution) const;
@@ -82,6 +86,7 @@ class ExecutionRunner {
   void advance_execution(WorkerExecution& execution);
 
   SchedulerContext& context_;
+  CheckpointStore& checkpoints_;
   PartialFinder find_partial_;
   MemoryPool pool_;
   SiblingMerger merger_{context_};

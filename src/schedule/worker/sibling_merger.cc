@@ -6,15 +6,12 @@
 #include "schedule/packed_partial.h"
 
 namespace nearcut::schedule {
-namespace {
 
-/// The result may extend beyond the segment's last task, and then has no partial.
-Subtree get_complete_sibling(const Subtree& subtree) {
-  const std::int64_t begin = subtree.begin ^ subtree.get_task_count();
-  return {subtree.segment_id, begin, begin + subtree.get_task_count()};
+std::optional<Subtree> SiblingMerger::Partial::find_sibling() const {
+  return subtree.get_task_count() < tree.get_task_count()
+             ? std::optional(get_sibling(subtree, tree))
+             : std::nullopt;
 }
-
-}  // namespace
 
 bool SiblingMerger::Partial::is_session_open() const {
   return job->is_session_open && job->coordinator_id == envelope.coordinator_id() &&
@@ -27,12 +24,12 @@ bool SiblingMerger::Partial::has_same_destination(const Partial& other) const {
              other.envelope.worker_frame().partial().segment_epoch();
 }
 
-void SiblingMerger::add_partial(std::shared_ptr<WorkerJob> job, std::string node_id,
+void SiblingMerger::add_partial(std::shared_ptr<WorkerJob> job, MergeTree tree, std::string node_id,
                                 wire::Envelope envelope, SharedBlock block, SendToken token) {
   const std::uint64_t session_id = job->session_id;
   const Subtree subtree = decode_subtree(envelope.worker_frame().partial().subtree());
-  partials_.push_back({std::move(job), session_id, subtree, std::move(node_id), std::move(envelope),
-                       std::move(block), token,
+  partials_.push_back({std::move(job), session_id, std::move(tree), subtree, std::move(node_id),
+                       std::move(envelope), std::move(block), token,
                        context_.now + context_.options.tuning.task_move_delay});
 }
 
@@ -80,20 +77,20 @@ std::vector<SendToken> SiblingMerger::finish_merge(WorkId work_id, Result<Block>
 
 void SiblingMerger::start_merges() {
   for (Partial& left : partials_) {
-    const Subtree sibling = get_complete_sibling(left.subtree);
+    const std::optional<Subtree> sibling = left.find_sibling();
     const auto right = std::ranges::find_if(partials_, [&](const Partial& other) {
       return other.subtree == sibling && other.merge_work_id == 0 &&
              other.has_same_destination(left);
     });
-    if (left.merge_work_id != 0 || sibling.begin < left.subtree.begin || right == partials_.end() ||
-        !unpack_block(left) || !unpack_block(*right)) {
+    if (left.merge_work_id != 0 || right == partials_.end() ||
+        sibling->begin < left.subtree.begin || !unpack_block(left) || !unpack_block(*right)) {
       continue;
     }
-    left.subtree.end = sibling.end;
+    left.subtree.end = sibling->end;
     left.merge_work_id = ++context_.last_work_id;
     left.right_child_token = right->token;
     context_.host.start_merge({left.merge_work_id, left.job->identity, left.job->description,
-                               sibling.segment_id, unshare_block(std::move(left.block)),
+                               sibling->segment_id, unshare_block(std::move(left.block)),
                                unshare_block(std::move(right->block))});
     partials_.erase(right);
   }
@@ -113,11 +110,11 @@ bool SiblingMerger::unpack_block(Partial& partial) {
 
 bool SiblingMerger::expects_sibling(const Partial& partial,
                                     const TaskPredicate& is_task_pending) const {
-  if (!partial.is_session_open() || context_.now >= partial.send_deadline) {
+  const std::optional<Subtree> sibling = partial.find_sibling();
+  if (!sibling || !partial.is_session_open() || context_.now >= partial.send_deadline) {
     return false;
   }
-  const Subtree sibling = get_complete_sibling(partial.subtree);
-  for (TaskId task = sibling.get_first_task(); task.task_index < sibling.end; ++task.task_index) {
+  for (TaskId task = sibling->get_first_task(); task.task_index < sibling->end; ++task.task_index) {
     const auto has_task = [&](const Partial& other) {
       return other.subtree.contains(make_leaf(task)) && other.has_same_destination(partial);
     };

@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,8 @@ class SiblingMerger {
 
   /// Takes the arguments of SchedulerContext::send_payload() for the partial of one task. `token`
   /// must cover its unpacked size.
-  void add_partial(std::shared_ptr<WorkerJob> job, std::string node_id, wire::Envelope envelope,
-                   SharedBlock block, SendToken token);
+  void add_partial(std::shared_ptr<WorkerJob> job, MergeTree tree, std::string node_id,
+                   wire::Envelope envelope, SharedBlock block, SendToken token);
   /// Starts the possible merges, and sends each partial whose sibling is not to be expected.
   void flush(const TaskPredicate& is_task_pending);
 
@@ -35,7 +36,7 @@ class SiblingMerger {
   struct Partial {
     std::shared_ptr<WorkerJob> job;
     std::uint64_t session_id = 0;
-    /// Has a power of two of tasks.
+    MergeTree tree;
     Subtree subtree;
     std::string node_id;
     wire::Envelope envelope;
@@ -46,6 +47,7 @@ class SiblingMerger {
     WorkId merge_work_id = 0;
     SendToken right_child_token;
 
+    [[nodiscard]] std::optional<Subtree> find_sibling() const;
     [[nodiscard]] bool is_session_open() const;
     [[nodiscard]] bool has_same_destination(const Partial& other) const;
   };

@@ -20,7 +20,7 @@ bool is_valid_command(const JobDescription& job, const wire::Command& command) {
   const bool is_cut = start.input() == static_cast<unsigned>(WorkInput::cut_stream) ||
                       start.output() == static_cast<unsigned>(WorkOutput::cut_stream);
   return is_segment(subtree.segment_id) &&
-         is_tree_node(subtree, job.get_task_count(subtree.segment_id)) &&
+         job.build_merge_tree(subtree.segment_id).is_node(subtree.get_tasks()) &&
          start.input() <= static_cast<unsigned>(WorkInput::root_partial) &&
          start.output() <= static_cast<unsigned>(WorkOutput::result) &&
          (!is_cut ||
@@ -43,7 +43,7 @@ Worker::Worker(SchedulerContext& context)
     : context_(context),
       checkpoints_(context.options.checkpoint_pool_bytes),
       combiner_(context),
-      runner_(context, [this](const WorkerJob& job, const Subtree& subtree) {
+      runner_(context, checkpoints_, [this](const WorkerJob& job, const Subtree& subtree) {
         const SharedBlock partial = Combiner::find_partial(job, subtree);
         return partial != nullptr ? partial : checkpoints_.find_partial(job, subtree);
       }) {}
@@ -328,7 +328,7 @@ void Worker::abort_session(WorkerJob& job) {
 
 void Worker::close_segment(WorkerJob& job, std::int64_t segment_id) {
   if (const auto entry = job.segments.find(segment_id); entry != job.segments.end()) {
-    const Subtree root{segment_id, 0, entry->second.task_count};
+    const Subtree root{segment_id, 0, entry->second.tree.get_task_count()};
     if (SharedBlock partial = Combiner::find_partial(job, root)) {
       checkpoints_.save_closed_root(job, root, std::move(partial), entry->second.slot_bytes);
     }
@@ -401,7 +401,7 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
       }
       break;
     case wire::Command::kReleaseExecutionId:
-      runner_.release_execution(*job, command.release_execution_id(), checkpoints_);
+      runner_.release_execution(*job, command.release_execution_id());
       checkpoints_.release_execution(*job, command.release_execution_id());
       break;
     case wire::Command::kDetachExecutionId:

@@ -47,6 +47,7 @@ WorkerExecution::WorkerExecution(SchedulerContext& context, SiblingMerger& merge
                                   : compute_required_bytes(*job_->description, work_);
   if (job_->is_batched && retains_partial()) {
     mergeable_bytes_ = job_->description->get_partial_memory_bytes(work_.task.segment_id);
+    merge_tree_ = job_->description->build_merge_tree(work_.task.segment_id);
   }
   const ChainProfile& profile = job_->description->get_chain_profile();
   if (profile.can_share_scans && !job_->is_small() &&
@@ -112,6 +113,7 @@ bool WorkerExecution::finish_work(const WorkOutcome& outcome) {
     report_measurement(outcome);
   } else {
     unreported_outcome_ = outcome;
+    unreported_outcome_->edge_partials.clear();
   }
   if (owner_ == Owner::coordinator && outcome.statistics) {
     report_finished(outcome.unreadable_segment_ids);
@@ -343,7 +345,7 @@ void WorkerExecution::send_frame(SharedBlock frame) {
   const std::string& node_id = command_.destination_node_id();
   const SendToken token{work_id_, frame_bytes, job_->is_small()};
   if (mergeable_bytes_ > 0) {
-    merger_.add_partial(job_, node_id, std::move(envelope), std::move(frame), token);
+    merger_.add_partial(job_, *merge_tree_, node_id, std::move(envelope), std::move(frame), token);
   } else {
     context_.send_payload(node_id, std::move(envelope), std::move(frame), token);
   }

@@ -116,6 +116,8 @@ class WorkerExecution {
   /// What the partial counts while it is being sent, if the SiblingMerger may unpack it; otherwise
   /// 0.
   std::size_t mergeable_bytes_ = 0;
+  /// Set together with `mergeable_bytes_`.
+  std::optional<MergeTree> merge_tree_;
   std::optional<ScanKey> scan_key_;
   WorkId scan_id_ = 0;
   std::size_t member_count_ = 1;

@@ -33,7 +33,7 @@ struct JobGroup {
 /// A result segment that a node combines.
 struct CombinedSegment {
   std::uint64_t epoch = 0;
-  std::int64_t task_count = 0;
+  MergeTree tree;
   std::size_t slot_bytes = 0;
   /// The requested number, and then the granted one.
   std::int64_t slot_count = 0;

@@ -1,0 +1,146 @@
+#include "plan/test_execution.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "plan/executor.h"
+#include "plan/work_regions.h"
+#include "storage/synthetic_dataset.h"
+
+namespace nearcut {
+namespace {
+
+class SyntheticReader : public RegionReader {
+ public:
+  explicit SyntheticReader(const ScanRequest& scan) : field_{1, scan.dataset->grid.lat->size()} {}
+
+  Status open_region(const Region& region) override {
+    lon_ = region.lon;
+    return {};
+  }
+
+  Status read_rows(std::int64_t time_index, IndexRange lat,
+                   std::span<std::byte* const> destinations) override {
+    std::vector<std::int8_t> unread_quality_levels(get_row_stride(lon_.size()));
+    for (std::int64_t row = lat.begin; row < lat.end; ++row) {
+      for (std::int64_t x = 0; x < lon_.size();) {
+        const std::int64_t first = wrap_index(lon_.begin + x, 2 * field_.lat_count);
+        const IndexRange lon{first, std::min(first + lon_.size() - x, 2 * field_.lat_count)};
+        const std::int64_t cell = (row - lat.begin) * get_row_stride(lon_.size()) + x;
+        generate_synthetic_cells(field_, {{time_index, time_index + 1}, 0, {row, row + 1}, lon},
+                                 reinterpret_cast<std::int16_t*>(destinations[0]) + cell,
+                                 destinations.size() > 1
+                                     ? reinterpret_cast<std::int8_t*>(destinations[1]) + cell
+                                     : unread_quality_levels.data());
+        x += lon.size();
+      }
+    }
+    return {};
+  }
+
+ private:
+  SyntheticField field_;
+  IndexRange lon_;
+};
+
+/// Keeps frames outside the block pool, so that the pool's peak is that of the work.
+struct LocalEnvironment : WorkEnvironment {
+  Result<std::unique_ptr<RegionReader>> create_reader(const ScanRequest& scan) override {
+    return std::make_unique<SyntheticReader>(scan);
+  }
+  Result<Block> read_frame() override {
+    Block frame = copy_to_block(as_byte_span(input.at(0)));
+    input.pop_front();
+    return frame;
+  }
+  Status write_frame(Block frame) override {
+    output.emplace_back(as_string_view(frame.get_bytes()));
+    return yield_cpu();
+  }
+  void write_edge_partial(TaskId task, Block partial) override {
+    edge_partials[task] = as_string_view(partial.get_bytes());
+    std::ignore = yield_cpu();
+  }
+  Status yield_cpu() override {
+    peak_bytes = std::max(peak_bytes, get_live_block_bytes());
+    return {};
+  }
+
+  Frames input;
+  Frames output;
+  std::map<TaskId, std::string> edge_partials;
+  std::size_t peak_bytes = 0;
+};
+
+LocalEnvironment run_within_declared_memory(const QueryPlan& plan, const Work& work,
+                                            Frames input = {}) {
+  LocalEnvironment environment;
+  environment.input = std::move(input);
+  const auto statistics = run_work(plan, work, environment);
+  EXPECT_TRUE(statistics.has_value()) << statistics.error().message;
+  EXPECT_TRUE(environment.input.empty());
+  EXPECT_LE(environment.peak_bytes, get_work_memory_bytes(plan, work));
+  return environment;
+}
+
+LocalEnvironment run_task(const QueryPlan& plan, TaskId task, WorkOutput output,
+                          std::size_t cut_index) {
+  if (cut_index == 0) {
+    return run_within_declared_memory(plan, {task, WorkInput::segments, output});
+  }
+  return run_within_declared_memory(
+      plan, {task, WorkInput::cut_stream, output, cut_index},
+      run_within_declared_memory(plan,
+                                 {task, WorkInput::segments, WorkOutput::cut_stream, cut_index})
+          .output);
+}
+
+std::string compute_subtree(const QueryPlan& plan, std::int64_t segment_id, IndexRange tasks,
+                            std::size_t cut_index) {
+  if (tasks.size() == 1) {
+    return run_task(plan, {segment_id, tasks.begin}, WorkOutput::partial, cut_index).output.at(0);
+  }
+  const std::int64_t middle = build_merge_tree(plan, segment_id).get_left_child(tasks).end;
+  const std::string right_bytes = compute_subtree(plan, segment_id, {middle, tasks.end}, cut_index);
+  const Block left = copy_to_block(
+      as_byte_span(compute_subtree(plan, segment_id, {tasks.begin, middle}, cut_index)));
+  const Block right = copy_to_block(as_byte_span(right_bytes));
+  EXPECT_TRUE(merge_partials(plan, segment_id, left.get_bytes(), right.get_bytes()).has_value());
+  return std::string(as_string_view(left.get_bytes()));
+}
+
+}  // namespace
+
+PlanCatalog make_catalog(std::int64_t day_count, double resolution,
+                         std::optional<BlockShape> shape) {
+  Dataset dataset = describe_synthetic_dataset(day_count, resolution, /*seed=*/1, shape).value();
+  dataset.name = "sst";
+  return {[shared = std::make_shared<const Dataset>(dataset)](const std::string&, auto) {
+    return shared;
+  }};
+}
+
+Frames compute_result_segment(const QueryPlan& plan, std::int64_t segment_id,
+                              std::size_t cut_index) {
+  if (!plan.merge_stage_index) {
+    return run_task(plan, {segment_id, 0}, WorkOutput::result, cut_index).output;
+  }
+  const std::int64_t task_count = plan.get_task_count(segment_id);
+  const Frames frames =
+      run_within_declared_memory(plan, {{segment_id, 0}, WorkInput::root_partial},
+                                 {compute_subtree(plan, segment_id, {0, task_count}, cut_index)})
+          .output;
+  if (task_count == 1) {
+    const LocalEnvironment direct = run_task(plan, {segment_id, 0}, WorkOutput::result, cut_index);
+    EXPECT_TRUE(direct.output == frames) << "segment_id=" << segment_id;
+    EXPECT_EQ(direct.edge_partials.size(), list_edge_tasks(plan, segment_id).size());
+    for (const auto& [task, partial] : direct.edge_partials) {
+      EXPECT_TRUE(partial == run_task(plan, task, WorkOutput::partial, cut_index).output.at(0))
+          << "segment_id=" << task.segment_id << " task_index=" << task.task_index;
+    }
+  }
+  return frames;
+}
+
+}  // namespace nearcut
