@@ -99,6 +99,10 @@ class Job:
         """Returns the current state, progress, query and statistics."""
         return self._connection.request_json("GET", self._path)
 
+    def get_profile(self) -> JsonObject:
+        """Returns when the nodes finished the job's work, and what they did until then."""
+        return self._connection.request_json("GET", f"{self._path}/profile")
+
     def cancel(self) -> JsonObject:
         return self._connection.request_json("DELETE", self._path)
 

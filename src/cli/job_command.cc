@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/job_profile_table.h"
 #include "cli/output.h"
 
 namespace nearcut {
@@ -94,6 +95,11 @@ Status show_job(const Arguments& arguments) {
   return request_and_print(arguments, {.url = get_job_path(arguments)}, print_job);
 }
 
+Status show_profile(const Arguments& arguments) {
+  return request_and_print(arguments, {.url = get_job_path(arguments) + "/profile"},
+                           print_job_profile);
+}
+
 Status cancel_job(const Arguments& arguments) {
   return request_and_print(arguments, {.method = "DELETE", .url = get_job_path(arguments)},
                            print_cancellation);
@@ -109,7 +115,7 @@ Command make_job_command() {
                                  .value_name = "N",
                                  .default_value = "20"};
   return {.name = "job",
-          .summary = "List, show and cancel queries",
+          .summary = "List, show, profile and cancel queries",
           .subcommands = {{.name = "list",
                            .summary = "List your active and recent jobs; administrators see all",
                            .examples = {"nearcut job list --finished 50"},
@@ -120,6 +126,11 @@ Command make_job_command() {
                            .examples = {"nearcut job show 5f0c2a9e81d3b476"},
                            .parameters = {job_id, make_json_flag()},
                            .run = show_job},
+                          {.name = "profile",
+                           .summary = "Show where the time of a running or finished job went",
+                           .examples = {"nearcut job profile 5f0c2a9e81d3b476"},
+                           .parameters = {job_id, make_json_flag()},
+                           .run = show_profile},
                           {.name = "cancel",
                            .summary = "Cancel a queued or running job",
                            .examples = {"nearcut job cancel 5f0c2a9e81d3b476"},

@@ -45,6 +45,10 @@ NodeScheduler::NodeScheduler(NodeContext& context, DataService& data, PlanServic
     });
   });
   context.transport.set_handler(kDiscardJob, std::bind_front(&NodeScheduler::handle_discard, this));
+  context.rpc.set_handler(kGetNodeProfile,
+                          [this](const IncomingMessage& request, const Rpc::Responder& respond) {
+                            respond(executor_.get_activity_monitor().serve_profile(request));
+                          });
   context.transport.add_connection_lost_handler([this](const NodeId& node_id) {
     scheduler_.apply_input([&](Scheduler& scheduler) { scheduler.handle_disconnect(node_id); });
   });
@@ -121,6 +125,7 @@ void NodeScheduler::handle_tick() {
   });
   const std::scoped_lock lock(metrics_mutex_);
   metrics_ = scheduler_.get_scheduler().get_metrics();
+  executor_.sample_activity(/*has_queued_work=*/metrics_.queued_work_count > 0);
   const std::size_t block_bytes = take_peak_block_bytes();
   if (metrics_.participating_job_count + metrics_.coordinated_job_count > 0) {
     peak_block_bytes_ = std::max(peak_block_bytes_.load(), block_bytes);

@@ -147,11 +147,21 @@ bool PlanService::has_room_for_plan(std::size_t plan_bytes, bool is_small) {
   return cache_.try_reserve_plan(plan_bytes, is_small).has_value();
 }
 
-bool PlanService::has_outdated_extents(const QueryPlan& plan) {
-  return std::ranges::any_of(plan.datasets, [this](const auto& dataset) {
+Status PlanService::check_files_retained(const QueryPlan& plan) {
+  for (const auto& dataset : plan.datasets) {
     const auto current = data_.resolve_dataset(dataset->name, dataset->version);
-    return current && get_last_generation(**current) != get_last_generation(*dataset);
-  });
+    if (!current && current.error().code == ErrorCode::not_found) {
+      return make_error(ErrorCode::not_found,
+                        "version {} of dataset '{}' was purged or has expired while the query ran",
+                        dataset->version, dataset->name);
+    }
+    if (current && get_last_generation(**current) != get_last_generation(*dataset)) {
+      return make_error(ErrorCode::unavailable,
+                        "tail shards of dataset '{}' were merged while the query ran",
+                        dataset->name);
+    }
+  }
+  return {};
 }
 
 void PlanService::join_threads() {

@@ -48,9 +48,10 @@ class PlanService {
   /// Returns whether a new plan of `plan_bytes` would now fit in the plan pool.
   [[nodiscard]] bool has_room_for_plan(std::size_t plan_bytes, bool is_small);
 
-  /// Returns whether a new plan would read other files, because an append has merged the tail
-  /// shards of a version in `plan`. Blocks.
-  [[nodiscard]] bool has_outdated_extents(const QueryPlan& plan);
+  /// Fails if the catalog has ended files that `plan` reads: with ErrorCode::not_found if a version
+  /// is no longer readable, and with ErrorCode::unavailable if an append has merged its tail
+  /// shards, so that a new plan would read other files. Blocks.
+  [[nodiscard]] Status check_files_retained(const QueryPlan& plan);
 
   [[nodiscard]] std::size_t get_used_bytes() const {
     return cache_.get_used_bytes() + planning_memory_.get_used_bytes();

@@ -6,6 +6,7 @@
 #include "executor/message_types.h"
 #include "executor/query.pb.h"
 #include "gateway/routes.h"
+#include "job/job_profile.h"
 #include "job/job_records.h"
 #include "service/path_parameters.h"
 
@@ -58,7 +59,7 @@ ClusterJobs collect_visible_jobs(Gateway& gateway, const User& user, const std::
 
 /// Returns the job that the request's path names. If several users have chosen that id, the
 /// caller's own job has precedence.
-Result<Json> find_job(Gateway& gateway, const HttpExchange& exchange) {
+Result<ClusterJob> find_job(Gateway& gateway, const HttpExchange& exchange) {
   const User& user = exchange.get_user();
   const std::string& job_id = exchange.get_path_parameter("job_id");
   const ClusterJobs jobs = job_id.empty()
@@ -71,7 +72,13 @@ Result<Json> find_job(Gateway& gateway, const HttpExchange& exchange) {
         gateway_ids.empty() ? "" : "; unreachable gateways: " + join_names(gateway_ids));
   }
   const auto own_job = std::ranges::find(jobs.jobs, JobKey{user.name, job_id}, &ClusterJob::key);
-  return Json::parse((own_job != jobs.jobs.end() ? *own_job : jobs.jobs.front()).text);
+  return own_job != jobs.jobs.end() ? *own_job : jobs.jobs.front();
+}
+
+Result<Json> describe_job(Gateway& gateway, const HttpExchange& exchange) {
+  return find_job(gateway, exchange).map([](const ClusterJob& job) {
+    return Json::parse(job.text);
+  });
 }
 
 Status serve_job_list(Gateway& gateway, HttpExchange& exchange) {
@@ -94,7 +101,7 @@ Status serve_job_list(Gateway& gateway, HttpExchange& exchange) {
 }
 
 Status serve_job(Gateway& gateway, HttpExchange& exchange) {
-  NEARCUT_ASSIGN_OR_RETURN(const Json job, find_job(gateway, exchange));
+  NEARCUT_ASSIGN_OR_RETURN(const Json job, describe_job(gateway, exchange));
   return exchange.send_json(job);
 }
 
@@ -103,8 +110,13 @@ Status serve_completion(Gateway& gateway, HttpExchange& exchange) {
   return exchange.send_json(Json::object());
 }
 
+Status serve_profile(Gateway& gateway, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const ClusterJob job, find_job(gateway, exchange));
+  return exchange.send_json(collect_job_profile(gateway.context, job));
+}
+
 Status serve_cancellation(Gateway& gateway, HttpExchange& exchange) {
-  NEARCUT_ASSIGN_OR_RETURN(Json job, find_job(gateway, exchange));
+  NEARCUT_ASSIGN_OR_RETURN(Json job, describe_job(gateway, exchange));
   for (const JobState state : {JobState::completed, JobState::failed}) {
     if (job["state"] == get_job_state_name(state)) {
       return exchange.send_json(job);
@@ -174,6 +186,7 @@ void add_job_routes(Gateway& gateway) {
   };
   add_route("GET", "/v1/jobs", serve_job_list);
   add_route("GET", "/v1/jobs/{job_id}", serve_job);
+  add_route("GET", "/v1/jobs/{job_id}/profile", serve_profile);
   add_route("DELETE", "/v1/jobs/{job_id}", serve_cancellation);
   add_route("POST", "/v1/jobs/{job_id}/completion", serve_completion);
 }

@@ -59,8 +59,13 @@ Json describe_activity(const ActivitySeconds& seconds) {
 class ProfileCollector {
  public:
   ProfileCollector(NodeContext& context, const JobKey& key,
-                   std::chrono::system_clock::time_point start_time, double elapsed_seconds)
-      : context_(context), key_(key), start_time_(start_time), elapsed_seconds_(elapsed_seconds) {}
+                   std::chrono::system_clock::time_point start_time, double elapsed_seconds,
+                   bool is_active)
+      : context_(context),
+        key_(key),
+        start_time_(start_time),
+        elapsed_seconds_(elapsed_seconds),
+        is_active_(is_active) {}
 
   Json collect_profile() {
     Json roles = Json::array();
@@ -129,7 +134,8 @@ class ProfileCollector {
       description["last_nodes"] = describe_last_nodes(std::move(reports));
     }
     ActivitySeconds total{};
-    for (const NodeReport& report : fetch_reports(node_ids, end_seconds)) {
+    for (const NodeReport& report :
+         fetch_reports(node_ids, is_active_ ? elapsed_seconds_ : end_seconds)) {
       std::ranges::transform(total, report.activity, total.begin(), std::plus());
     }
     description["activity"] = describe_activity(total);
@@ -168,15 +174,15 @@ class ProfileCollector {
   const JobKey& key_;
   const std::chrono::system_clock::time_point start_time_;
   const double elapsed_seconds_;
+  const bool is_active_;
   std::set<NodeId> unreachable_node_ids_;
 };
 
 }  // namespace
 
-Json collect_job_profile(NodeContext& context, const JobKey& key,
-                         std::chrono::system_clock::time_point start_time,
-                         std::chrono::duration<double> duration) {
-  return ProfileCollector(context, key, start_time, duration.count()).collect_profile();
+Json collect_job_profile(NodeContext& context, const ClusterJob& job) {
+  return ProfileCollector(context, job.key, job.start_time, job.duration.count(), job.is_active)
+      .collect_profile();
 }
 
 }  // namespace nearcut

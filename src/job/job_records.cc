@@ -98,9 +98,27 @@ double get_completed_fraction(const std::vector<const JobRecord*>& records) {
 }
 
 /// `latest` is the job's latest connection that is not a partition.
-std::string merge_records(const JobRecord& latest, const std::vector<JobRecord>& records) {
+ClusterJob merge_records(const JobKey& key, const JobRecord& latest,
+                         const std::vector<JobRecord>& records) {
   const std::vector<const JobRecord*> others = select_other_records(latest, records);
   Json job = Json::parse(latest.summary());
+  const std::chrono::microseconds latest_time(latest.submit_time());
+  const auto start_time =
+      others.empty()
+          ? latest_time
+          : std::min(latest_time, std::chrono::microseconds(others.back()->submit_time()));
+  const std::chrono::duration<double> duration =
+      latest.is_active() ? std::chrono::system_clock::now().time_since_epoch() - start_time
+                         : latest_time - start_time +
+                               std::chrono::duration<double>(job["elapsed_seconds"].get<double>());
+  const auto make_job = [&] {
+    return ClusterJob{key,
+                      latest.user_id(),
+                      latest.is_active(),
+                      format_json(job),
+                      std::chrono::system_clock::time_point(start_time),
+                      duration};
+  };
   job["completed_fraction"] =
       std::max(job["completed_fraction"].get<double>(), get_completed_fraction(others));
   // The client disconnects when a partition fails.
@@ -113,7 +131,7 @@ std::string merge_records(const JobRecord& latest, const std::vector<JobRecord>&
     job["state"] = get_job_state_name(JobState::failed);
   }
   if (latest.details().empty()) {
-    return format_json(job);
+    return make_job();
   }
   job.update(Json::parse(latest.details()));
   if (has_failed) {
@@ -128,11 +146,9 @@ std::string merge_records(const JobRecord& latest, const std::vector<JobRecord>&
     }
   }
   if (!latest.has_merged_statistics() && !others.empty() && !statistics.is_null()) {
-    const std::chrono::duration<double> earlier_duration = std::chrono::microseconds(
-        std::max<std::int64_t>(latest.submit_time() - others.back()->submit_time(), 0));
-    statistics["elapsed_seconds"] = job["elapsed_seconds"].get<double>() + earlier_duration.count();
+    statistics["elapsed_seconds"] = duration.count();
   }
-  return format_json(job);
+  return make_job();
 }
 
 }  // namespace
@@ -174,9 +190,7 @@ ClusterJobs collect_jobs(JobServices& services, const JobKey& selector,
     std::ranges::sort(records, std::greater(), &JobRecord::submit_time);
     const JobRecord& latest = *std::ranges::max_element(records, {}, get_precedence);
     if (!latest.has_partition_index()) {
-      sorted_jobs.emplace(
-          get_precedence(latest),
-          ClusterJob{key, latest.user_id(), latest.is_active(), merge_records(latest, records)});
+      sorted_jobs.emplace(get_precedence(latest), merge_records(key, latest, records));
     }
   }
   for (auto& [precedence, job] : sorted_jobs) {

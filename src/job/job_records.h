@@ -18,6 +18,9 @@ struct ClusterJob {
   /// A JSON object (docs/jobs.md). It has `query`, `statistics` and `error` only if one job id was
   /// selected.
   std::string text;
+  /// From the first connection's start to the latest one's end, or to now.
+  std::chrono::system_clock::time_point start_time;
+  std::chrono::duration<double> duration{};
 };
 
 struct ClusterJobs {

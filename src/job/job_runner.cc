@@ -438,10 +438,7 @@ class JobRunner {
     if (outcome.status || outcome.unreadable_segment_ids.empty()) {
       return outcome.status;
     }
-    if (services_.plans.has_outdated_extents(job_->get_plan())) {
-      return make_error(ErrorCode::unavailable, "tail shards were merged while the query ran: {}",
-                        outcome.status.error().message);
-    }
+    NEARCUT_RETURN_IF_ERROR(services_.plans.check_files_retained(job_->get_plan()));
     failure_ = describe_unreadable_segments(
         job_->get_plan().sources, outcome.unreadable_segment_ids, outcome.status.error().message);
     failure_.is_segment_list_complete &= outcome.unchecked_task_count == 0;

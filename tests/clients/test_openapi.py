@@ -115,6 +115,7 @@ def call_query_operations(call_operation):
     )
     assert len(call_operation("listJobs", finished=3)["jobs"]) == 3
     assert call_operation("getJob", job_id="first")["statistics"]["stages"]
+    assert call_operation("getJobProfile", job_id="first")["roles"]
     assert call_operation("completeJob", job_id="first") == {}
     assert call_operation("cancelJob", job_id="failed")["error"]
 

@@ -11,8 +11,9 @@ import google_crc32c
 import pytest
 
 import nearcut
-from harness.cluster import NEARCUT_BINARY, start_cluster
+from harness.cluster import NEARCUT_BINARY, start_cluster, wait_until
 from harness.gateway import FRAME_HEADER, list_gateway_clients
+from harness.replicas import list_shards
 
 
 def test_list_covers_all_runs_that_a_task_reads():
@@ -50,6 +51,25 @@ def test_gateway_without_etcd_lists_segments_in_its_unavailable_error():
 
     error = json.loads(failure)["error"]
     assert (error["code"], error.get("unreadable_segments")) == ("unavailable", [[0, 1]])
+
+
+def test_query_of_a_purged_dataset_reports_the_purge():
+    settings = {"unreadable_timeout_seconds": 1, "garbage_collection_interval_seconds": 1}
+    with start_cluster(storage_count=2, compute_count=1, settings=settings) as cluster:
+        options = ["--days", 256, "--resolution", 0.5, "--segment-shape", "4,180,360"]
+        cluster.run("generate", "sst", *options)
+        (gateway,) = list_gateway_clients(cluster)
+        # The result exceeds the memory of the nodes, so the query waits for its client.
+        stream = gateway.start_query({"dataset": "sst", "dtype": "float64"})
+        stream.skip_to_frame("buffer")
+
+        cluster.run("dataset", "delete", "sst", "--purge", "--yes")
+        nodes = cluster.get_nodes("storage")
+        wait_until(lambda: not any(map(list_shards, nodes)), "the shards are deleted")
+        error = json.loads(stream.skip_to_frame("failure"))["error"]
+
+    assert error["code"] == "not_found"
+    assert "purged" in error["message"]
 
 
 def encode_frame(frame_type, document):

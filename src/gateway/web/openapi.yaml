@@ -82,6 +82,19 @@ paths:
       summary: Cancel a job unless it has completed or failed
       x-role: read
       responses: *job_responses
+  /v1/jobs/{job_id}/profile:
+    get:
+      operationId: getJobProfile
+      tags: [Jobs]
+      summary: Show where the time of a running or finished job went
+      x-role: read
+      parameters:
+        - {name: job_id, in: path, required: true, schema: *text}
+      responses:
+        "200":
+          description: The profile
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobProfile"}}}
+        default: *error
   /v1/jobs/{job_id}/completion:
     parameters:
       - {name: job_id, in: path, required: true, schema: *text}
@@ -908,6 +921,44 @@ components:
         query: {description: The query as submitted; null above 4 KiB, type: [object, "null"]}
         statistics: {oneOf: [$ref: "#/components/schemas/Statistics", type: "null"]}
         error: {type: [string, "null"]}
+    Activity:
+      description: Shares of the worker threads' time, which add up to 1, and the cores that a node's process used
+      type: object
+      properties: {computing: *number, disk: *number, receiving: *number, sending: *number, memory: *number,
+                   idle: *number, user_cpu: *number, kernel_cpu: *number, scheduler_cpu: *number}
+    JobProfile:
+      description: Times are seconds since the job's submission.
+      type: object
+      required: [job_id, elapsed_seconds, roles, unreachable_nodes]
+      properties:
+        job_id: *text
+        elapsed_seconds: *number
+        unreachable_nodes: {type: array, items: *text}
+        roles:
+          type: array
+          items:
+            type: object
+            required: [role, node_count, working_node_count, activity, max_scheduler_cpu, last_nodes]
+            properties:
+              role: {enum: [storage, compute]}
+              node_count: *count
+              working_node_count: *count
+              median_start_seconds: *number
+              finish_seconds: {type: object, properties: {p50: *number, p90: *number, last: *number}}
+              activity: {$ref: "#/components/schemas/Activity"}
+              max_scheduler_cpu: *number
+              last_nodes:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    node: *text
+                    finish_seconds: *number
+                    work_count: *count
+                    read_bytes: *count
+                    cpu_seconds: *number
+                    cause: {enum: [more_work, slower_cpu, computing, disk, receiving, sending, memory, idle]}
+                    activity: {$ref: "#/components/schemas/Activity"}
     Statistics:
       type: object
       required: [job_id, segment_count, selected_bytes, read_bytes, network_bytes, result_bytes,
