@@ -1,0 +1,249 @@
+"""The brief's loads, with the profile of where their time goes. Sampled cells are verified.
+
+`brief` is monthly means on a grid four times as coarse as the source's. `monthly` and `mean` are
+monthly and whole-period means at 0.5 degrees. `batch` is 40 uneven main jobs of 40 users. `maps`,
+`newest` and `series` are open-loop small queries, and `batch+maps` runs two loads at once.
+
+By default, the loads run scaled down on this machine, each from a cold page cache. With --deployed,
+they run on dataset `sst` from `nearcut generate`, in the cluster that NEARCUT_CONFIG names. Whoever
+operates its hosts then limits the disks, drops the page cache and injects faults.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import functools
+import json
+import os
+import random
+import time
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+import nearcut
+from bench.common import (
+    create_argument_parser,
+    evict_page_cache,
+    generate_dataset,
+    list_shard_files,
+    log_progress,
+    make_main_job,
+    print_figures,
+)
+from bench.full_size_workload import (
+    BATCH_QUERY_COUNT,
+    SINGLE_LOADS,
+    SMALL_LOADS,
+    CellSample,
+    FullSizeWorkload,
+    SampledAnswer,
+    compute_covered_fraction,
+    fetch_sampled_answer,
+)
+from bench.limited_disks import limit_storage_nodes
+from bench.load import run_query
+from bench.users import CLIENT_PROCESS_COUNT, add_users, connect_user, start_client_processes
+from harness.cluster import Cluster, JsonObject, start_cluster
+from nearcut.config import ClientConfig, load_config
+
+DEFAULT_LOADS = ("brief", "mean", "monthly", "batch", "batch+maps", "series")
+USER_COUNT = 200
+START_DELAY_SECONDS = 1
+CLIENT_THREAD_COUNT = 128
+# Cells of one answer, and of all answers of a load.
+SINGLE_SAMPLE_COUNT, MAX_SAMPLE_COUNT = 32, 80
+SEGMENT_DAY_COUNT = 64
+HARD_DISK_OPERATIONS_PER_SECOND = 200
+LOCAL_HOST_MEMORY_BYTES = 1280 * 2**20
+SUMMED_STATISTICS = (
+    "selected_bytes",
+    "read_bytes",
+    "network_bytes",
+    "result_bytes",
+    "hedged_task_count",
+    "retried_task_count",
+    "reconnect_count",
+)
+
+# A user, a query, and the seconds from the load's start to its arrival.
+Submission = tuple[ClientConfig, JsonObject, float]
+
+
+@functools.cache
+def get_client(user: ClientConfig) -> nearcut.Client:
+    return connect_user(user)
+
+
+def fetch_answers(
+    submissions: list[Submission], start_time: float, sample_count: int
+) -> list[SampledAnswer]:
+    def fetch_answer(submission: Submission) -> SampledAnswer:
+        user, query, offset = submission
+        return fetch_sampled_answer(get_client(user), query, start_time + offset, sample_count)
+
+    with ThreadPoolExecutor(CLIENT_THREAD_COUNT) as executor:
+        return list(executor.map(fetch_answer, submissions))
+
+
+def verify_sample(user: ClientConfig, sample: CellSample) -> int:
+    return sample.verify_values(get_client(user))
+
+
+def describe_answers(answers: list[SampledAnswer]) -> JsonObject:
+    latencies = [answer.seconds for answer in answers]
+    statistics = [answer.statistics for answer in answers if answer.statistics]
+    for error in {answer.error[:200] for answer in answers if answer.error}:
+        log_progress(error)
+    return {
+        "query_count": len(answers),
+        "failed_count": len(answers) - len(statistics),
+        "seconds": max(latencies),
+        "median_seconds": np.percentile(latencies, 50, method="higher"),
+        "p99_seconds": np.percentile(latencies, 99, method="higher"),
+        "task_count": sum(sum(entry["task_counts_by_cut"]) for entry in statistics),
+        "checksum": f"{sum(answer.checksum for answer in answers) % 2**32:08x}",
+    } | {key: sum(entry[key] for entry in statistics) for key in SUMMED_STATISTICS}
+
+
+class LoadRunner:
+    def __init__(
+        self, cluster: Cluster, pool: ProcessPoolExecutor, arguments: argparse.Namespace
+    ) -> None:
+        self._cluster, self._pool, self._arguments = cluster, pool, arguments
+        self._root = load_config(cluster.config_path)
+        self._client = connect_user(self._root)
+        axes = self._client.dataset("sst").describe()["axes"]
+        self._day_count, self._resolution = axes["time"]["size"], 180 / axes["lat"]["size"]
+        self._users = self._load_users()
+        probe = make_main_job(range(min(SEGMENT_DAY_COUNT, self._day_count)))
+        self._scan_bytes = (
+            run_query(self._client, probe).statistics["read_bytes"]
+            * self._day_count
+            / min(SEGMENT_DAY_COUNT, self._day_count)
+        )
+
+    def _load_users(self) -> list[ClientConfig]:
+        """Adds the users once for each cluster."""
+        path = self._cluster.directory / "full-size-tokens.json"
+        if not path.exists():
+            tokens = [user.token for user in add_users(self._cluster, USER_COUNT)]
+            path.touch(0o600)
+            path.write_text(json.dumps(tokens))
+        return [dataclasses.replace(self._root, token=t) for t in json.loads(path.read_text())]
+
+    def _draw_submissions(self, load: str) -> list[Submission]:
+        arguments = self._arguments
+        workload = FullSizeWorkload(arguments.seed, self._day_count, self._resolution)
+        if load in SINGLE_LOADS:
+            return [(self._users[0], workload.make_single_query(load), 0)]
+        if load == "batch":
+            return [(self._users[i], query, 0) for i, query in enumerate(workload.draw_batch())]
+        users = self._users[BATCH_QUERY_COUNT:]
+        offsets = workload.draw_arrival_offsets(arguments.small_rate, arguments.small_seconds)
+        return [
+            (users[index % len(users)], workload.draw_small_query(load), offset)
+            for index, offset in enumerate(offsets)
+        ]
+
+    def run_loads(self, loads: list[str]) -> JsonObject:
+        """Runs the loads at the same time, each in its share of the client processes."""
+        start_time = time.monotonic() + START_DELAY_SECONDS
+        log_progress(f"{loads} start at Unix time {time.time() + START_DELAY_SECONDS:.1f}")
+        submissions = {load: self._draw_submissions(load) for load in loads}
+        futures: dict[str, list[Future[list[SampledAnswer]]]] = {}
+        for load, items in submissions.items():
+            count = min(len(items), max(CLIENT_PROCESS_COUNT // len(loads), 1))
+            sample_count = SINGLE_SAMPLE_COUNT if load in SINGLE_LOADS else 2
+            futures[load] = [
+                self._pool.submit(fetch_answers, items[index::count], start_time, sample_count)
+                for index in range(count)
+            ]
+        answers = {load: sum((item.result() for item in futures[load]), []) for load in loads}
+        figures = {load: describe_answers(answers[load]) for load in loads}
+        for load in (load for load in loads if load not in SMALL_LOADS):
+            queries = [query for _, query, _ in submissions[load]]
+            figures[load] |= self._describe_large_load(queries, answers[load])
+        for load in loads:
+            figures[load]["verified_value_count"] = self._verify_answers(answers[load])
+        return figures
+
+    def _describe_large_load(
+        self, queries: list[JsonObject], answers: list[SampledAnswer]
+    ) -> JsonObject:
+        """The profile is that of the slowest query. Its shares of time cover all queries."""
+        needed_bytes = self._scan_bytes * compute_covered_fraction(queries, self._day_count)
+        figures: JsonObject = {"needed_bytes": needed_bytes}
+        if disk_rate := self._arguments.disk_mib_per_second * 2**20:
+            disk_count = len(self._cluster.get_nodes("storage"))
+            figures["disk_limit_seconds"] = needed_bytes / (disk_count * disk_rate)
+        slowest = max(answers, key=lambda answer: answer.seconds)
+        if job_id := slowest.statistics.get("job_id"):
+            log_progress(self._cluster.run("job", "profile", job_id).stdout)
+            figures["profile"] = self._client.job(job_id).get_profile()
+        return figures
+
+    def _verify_answers(self, answers: list[SampledAnswer]) -> int:
+        samples = [sample for answer in answers for sample in answer.samples]
+        samples = random.Random(0).sample(samples, min(len(samples), MAX_SAMPLE_COUNT))
+        return sum(self._pool.map(functools.partial(verify_sample, self._root), samples))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = create_argument_parser(__doc__)
+    parser.add_argument("--loads", nargs="+", default=DEFAULT_LOADS)
+    parser.add_argument("--deployed", action="store_true")
+    parser.add_argument("--days", type=int, default=512, help="of the local dataset")
+    parser.add_argument("--resolution", type=float, default=0.05, help="of the local dataset")
+    parser.add_argument("--storage", type=int, default=8, help="the local storage nodes")
+    parser.add_argument("--directory", type=Path, help="keeps the local cluster and its data")
+    parser.add_argument(
+        "--disk-mib-per-second",
+        type=int,
+        default=0,
+        help="the rate of each node's disk. Locally, control groups impose it, which needs root.",
+    )
+    parser.add_argument("--small-rate", type=float, default=20, help="queries per second")
+    parser.add_argument("--small-seconds", type=float, default=10)
+    arguments = parser.parse_args()
+    valid_loads = {*SINGLE_LOADS, "batch", *SMALL_LOADS}
+    if unknown_loads := set("+".join(arguments.loads).split("+")) - valid_loads:
+        parser.error(f"unknown loads {sorted(unknown_loads)}; expected {sorted(valid_loads)}")
+    return arguments
+
+
+def start_local_cluster(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> Cluster:
+    cluster = stack.enter_context(
+        start_cluster(arguments.storage, 3, "1GiB", kept_directory=arguments.directory)
+    )
+    if not list_shard_files(cluster):
+        generate_dataset(cluster, arguments.days, arguments.seed, arguments.resolution)
+    if arguments.disk_mib_per_second:
+        disks = stack.enter_context(limit_storage_nodes(cluster, LOCAL_HOST_MEMORY_BYTES))
+        disks.set_limits(arguments.disk_mib_per_second * 2**20, HARD_DISK_OPERATIONS_PER_SECOND)
+    return cluster
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    figures: JsonObject = {}
+    with contextlib.ExitStack() as stack:
+        if arguments.deployed:
+            cluster = Cluster(Path(os.environ["NEARCUT_CONFIG"]).parent, [], {})
+        else:
+            cluster = start_local_cluster(arguments, stack)
+        runner = LoadRunner(cluster, stack.enter_context(start_client_processes()), arguments)
+        for name in arguments.loads:
+            if not arguments.deployed:
+                evict_page_cache(list_shard_files(cluster))
+            for load, details in runner.run_loads(name.split("+")).items():
+                print_figures({"loads": name, "load": load} | details)
+                prefix = load if load == name else f"{load}_of_{name.replace('+', '_')}"
+                keys = ["p99_seconds"] if load in SMALL_LOADS else ["seconds", "median_seconds"]
+                figures |= {f"{prefix}_{key}": details[key] for key in keys}
+    print_figures(figures)
+
+
+if __name__ == "__main__":
+    main()
