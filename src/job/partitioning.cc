@@ -59,7 +59,7 @@ std::optional<Cursor> create_partitioned_cursor(const QueryPlan& plan,
       return std::nullopt;
     }
     cursor.set_partitions({time_tile_count, divide_tiles(tile_count, partition_count),
-                           /*is_time_innermost=*/false});
+                           /*is_time_innermost=*/plan.has_edge_partials});
   }
   return cursor;
 }

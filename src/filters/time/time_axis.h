@@ -24,9 +24,6 @@ namespace nearcut {
 /// Returns the duration of each input step in days, as docs/time-analysis.md defines it.
 [[nodiscard]] Result<std::vector<double>> compute_step_durations(const FilterArguments& arguments);
 
-/// Returns the years from the midpoint of the first time step to that of each step.
-[[nodiscard]] std::vector<double> compute_elapsed_years(const Grid& grid);
-
 /// Reads a date or a pair of dates. A year may be written as a number.
 [[nodiscard]] std::optional<DateBounds> read_date_bounds(JsonObjectReader& reader,
                                                          std::string_view key);

@@ -19,9 +19,8 @@ struct TimeReduction {
   TimeGroups groups;
   /// One element per group.
   std::vector<MinimumCoverage> coverages;
-  /// Each is empty, or has one element per time step.
+  /// Empty, or has one element per time step.
   std::vector<double> step_weights;
-  std::vector<double> step_covariates;
   /// The input variable that is the covariate. Cells in which it is missing are skipped.
   std::optional<std::size_t> covariate_index;
 };
