@@ -129,12 +129,9 @@ void FailureDetector::record_payload(const std::string& node_id, Time now) {
   }
 }
 
-void FailureDetector::record_load(const std::string& node_id, bool has_free_slot,
-                                  bool is_cpu_saturated, bool has_concurrent_scans) {
+void FailureDetector::record_load(const std::string& node_id, const PeerLoad& load) {
   if (MonitoredPeer* peer = find_peer(node_id)) {
-    peer->has_concurrent_scans = has_concurrent_scans;
-    peer->has_free_slot = has_free_slot;
-    peer->is_cpu_saturated = is_cpu_saturated;
+    static_cast<PeerLoad&>(*peer) = load;
   }
 }
 

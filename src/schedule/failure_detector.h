@@ -20,7 +20,15 @@ using Time = std::chrono::nanoseconds;
 [[nodiscard]] std::optional<Time> find_late_threshold(const LatencyWindow& latencies,
                                                       const SchedulerTuning& tuning);
 
-struct Peer : PeerStatus {
+/// A peer's last wire::NodeLoad.
+struct PeerLoad {
+  bool has_free_slot = true;
+  bool is_cpu_saturated = false;
+  bool has_concurrent_scans = false;
+  double leading_job_bytes = 0;
+};
+
+struct Peer : PeerStatus, PeerLoad {
   /// The peer computes much more slowly than the other nodes of this node's jobs, or its disk has
   /// stalled.
   bool is_slow = false;
@@ -30,10 +38,6 @@ struct Peer : PeerStatus {
   bool has_slow_cpu = false;
   /// When the peer first answered a relayed ping during the current suspicion.
   std::optional<Time> relayed_answer_time;
-  /// The peer's last reported load.
-  bool has_free_slot = true;
-  bool has_concurrent_scans = false;
-  bool is_cpu_saturated = false;
 
   /// Returns true if the peer should get no role that other nodes wait for.
   [[nodiscard]] bool should_avoid() const { return is_slow || is_silent(); }
@@ -64,8 +68,7 @@ class FailureDetector {
   void record_relayed_answer(const std::string& node_id, Time now);
   /// A payload shows that the peer's link is busy, not broken.
   void record_payload(const std::string& node_id, Time now);
-  void record_load(const std::string& node_id, bool has_free_slot, bool is_cpu_saturated,
-                   bool has_concurrent_scans);
+  void record_load(const std::string& node_id, const PeerLoad& load);
   void record_disk_state(const std::string& node_id, bool has_stalled_disk);
   void record_disconnect(const std::string& node_id, Time now);
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/archive_scenario.h"
+#include "simulation/full_size_scenario.h"
 #include "simulation/world.h"
 
 namespace nearcut::simulation {
@@ -33,6 +34,16 @@ TEST(SharedScanSchedulingTest, OverlappingQueriesReadEachChunkOnceAndKeepAllDisk
     EXPECT_GT(figures.at("busy_fraction"), 0.9) << node_count;
     EXPECT_LE(figures.at("hedged_task_count"), 2) << node_count;
   }
+}
+
+TEST(SharedScanSchedulingTest, ShortJobsFinishFirstOnALargeCluster) {
+  const Figures figures =
+      measure_uneven_load({.storage_node_count = 40, .day_count = 4096}).value();
+  EXPECT_LT(figures.at("median_over_total"), 0.65);
+  EXPECT_LT(figures.at("seconds_over_limit"), 1.15);
+  EXPECT_LT(figures.at("tail_fraction"), 0.03);
+  EXPECT_LT(figures.at("max_over_equal_share"), 1);
+  EXPECT_EQ(figures.at("reconnect_count"), 0);
 }
 
 TEST(SharedScanSchedulingTest, ScansLeaveASlowDiskWithAllTheirMembers) {

@@ -27,6 +27,8 @@ constexpr double kLongQueueNanoseconds = 1e9;
 constexpr std::size_t kMaxSharedQueuedCount = 128;
 constexpr std::int64_t kUnofferedTasksOfAllJobs = 64;
 constexpr std::int64_t kMinUnofferedTasksPerNode = 2;
+/// This many queued tasks may be loading although their node has not reported it yet.
+constexpr std::size_t kMaxLoadingCount = 2;
 /// The tasks that a batched job dispatches together: the segments of a run have the same replicas.
 constexpr std::int64_t kMaxSiblingCount = 4;
 
@@ -524,6 +526,16 @@ void Dispatcher::rebalance_tasks() {
   }
 }
 
+bool Dispatcher::would_read_sooner(const Session& node, const Execution& execution) const {
+  const Session& current = *execution.route.node;
+  const double job_bytes = job_.description.get_chain_profile().input_bytes;
+  return node.queued_count == 0 && node.peer->leading_job_bytes > job_bytes &&
+         !node.peer->should_avoid() && !execution.is_prefetched &&
+         execution.route.placement_rank <= kMinMovedRank && shares_scans_on(current) &&
+         current.peer->leading_job_bytes > 0 &&
+         (current.peer->leading_job_bytes < job_bytes || current.queued_count > kMaxLoadingCount);
+}
+
 void Dispatcher::move_queued_task(Task& task, const Execution& execution) {
   const Time age = job_.node.now - execution.start_time;
   if (execution.route.node->peer->has_free_slot && age < job_.node.options.tuning.task_move_delay) {
@@ -546,7 +558,10 @@ void Dispatcher::move_queued_task(Task& task, const Execution& execution) {
         if (must_leave_node) {
           return &node != &current && !node.peer->has_stalled_disk;
         }
-        return is_lagging ? &node != execution.route.node
+        if (would_read_sooner(node, execution)) {
+          return true;
+        }
+        return is_lagging ? &node != &current
                : is_overdue
                    ? node.queued_count == 0
                    : is_idle(node) && !would_delay_job(task, node, node.execution_count + 1);

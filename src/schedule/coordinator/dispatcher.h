@@ -120,6 +120,9 @@ class Dispatcher {
   /// Dispatches the other tasks of a small subtree to the same node, which merges their partials.
   void dispatch_siblings(TaskId task_id, const Route& route);
   void rebalance_tasks();
+  /// Returns true if the disks of `node` have finished the scans of this job and of shorter ones,
+  /// while `execution` still waits for those of its own node.
+  [[nodiscard]] bool would_read_sooner(const Session& node, const Execution& execution) const;
   void move_queued_task(Task& task, const Execution& execution);
   /// Returns true if it started a second execution.
   [[nodiscard]] bool hedge_task(Task& task, const Execution& execution);

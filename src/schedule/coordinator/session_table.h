@@ -96,6 +96,7 @@ class SessionTable {
 
   SchedulerContext& context_;
   const JobRequest& request_;
+  Time start_time_ = context_.now;
   std::map<std::string, Session> sessions_;
   std::vector<Session*> unflushed_sessions_;
   std::uint64_t last_session_id_ = 0;

@@ -61,6 +61,7 @@ class ExecutionRunner {
 
   [[nodiscard]] bool has_free_slot() const;
   [[nodiscard]] ScanQueue& get_scans() { return queue_.get_scans(); }
+  [[nodiscard]] const ScanQueue& get_scans() const { return queue_.get_scans(); }
   [[nodiscard]] std::size_t get_scan_job_count() const { return slots_.get_scan_job_count(); }
   void add_metrics(SchedulerMetrics& metrics) const;
 

@@ -18,6 +18,8 @@ constexpr std::size_t kMaxDeferralsPerSlot = 4;
 /// Jobs that arrive together get the same weights on all nodes, whichever came first.
 constexpr std::chrono::duration<double> kInitialJobAge{1};
 constexpr double kMinPreemptingScoreRatio = 4;
+/// A job's share of its combiners is about this multiple of one pool (journal/design/job-order.md).
+constexpr double kMaxPartialBytesOverPool = 2;
 // journal/design/scan-prefetch.md explains these values.
 constexpr std::size_t kRunningPrefetchesPerDisk = 2;
 constexpr std::size_t kPrefetchedScansPerDisk = 32;
@@ -42,6 +44,17 @@ bool will_need_tile(const WorkerJob& job, const ScanKey& tile_key) {
   return box.contains_key(tile_key) && !job.visited_tiles[get_tile_bit(tile_key)];
 }
 
+/// Returns the size of the partials of all tasks, if `segment_id` is typical.
+double estimate_partial_bytes(const JobDescription& job, std::int64_t segment_id) {
+  return static_cast<double>(job.get_partial_memory_bytes(segment_id)) *
+         static_cast<double>(job.get_task_count(segment_id) * job.get_segment_count());
+}
+
+/// The response ratio: short jobs finish early, and none waits forever.
+double compute_score(const WorkerJob& job, Time now) {
+  return (kInitialJobAge + now - job.group->start_time).count() / job.get_profile().input_bytes;
+}
+
 void charge_job(WorkerJob& job, double slot_count, Time now) {
   job.group->slots.add_slots(slot_count, now);
   job.user_usage->slots.add_slots(slot_count, now);
@@ -59,7 +72,10 @@ void ScanQueue::add_execution(WorkerExecution& execution) {
     return;
   }
   WorkerJob& job = execution.get_job();
-  if (!job.first_scan_time) {
+  if (!job.has_scans) {
+    job.has_large_partials =
+        estimate_partial_bytes(*job.description, execution.get_work().task.segment_id) >
+        kMaxPartialBytesOverPool * static_cast<double>(context_.options.combine_pool_bytes);
     add_job(job);
   }
   Tile& tile = find_or_add_tile(get_tile_key(*key));
@@ -109,7 +125,7 @@ void ScanQueue::decline_offer(const ScanKey& key, const WorkerJob& job) {
 }
 
 void ScanQueue::remove_job(WorkerJob& job) {
-  if (!std::exchange(job.first_scan_time, std::nullopt)) {
+  if (!std::exchange(job.has_scans, false)) {
     return;
   }
   --job.group->scanning_job_count;
@@ -271,8 +287,22 @@ const std::vector<WorkerExecution*>& ScanQueue::get_members(
   return tiles_.at(get_tile_key(key)).scans_by_time.at(key.indices[0]).members;
 }
 
+void ScanQueue::handle_tick() {
+  leading_job_bytes_ = 0;
+  if (!is_prefetch_enabled_ || !are_tiles_scattered()) {
+    return;
+  }
+  LeadingJob leader;
+  for (const auto& [tile_key, tile] : tiles_) {
+    if (!std::ranges::all_of(std::views::values(tile.scans_by_time), &Scan::is_prefetched)) {
+      leader = std::max(leader, find_leading_job(tile));
+    }
+  }
+  leading_job_bytes_ = leader.input_bytes;
+}
+
 void ScanQueue::add_job(WorkerJob& job) {
-  job.first_scan_time = context_.now;
+  job.has_scans = true;
   ++job.group->scanning_job_count;
   jobs_.push_back(&job);
   new_jobs_.push_back(&job);
@@ -301,16 +331,36 @@ ScanQueue::Scan* ScanQueue::find_scan(const ScanKey& key) {
   return entry == tile->second.scans_by_time.end() ? nullptr : &entry->second;
 }
 
+bool ScanQueue::are_tiles_scattered() const { return !jobs_.empty() && jobs_.front()->is_batched; }
+
+ScanQueue::LeadingJob ScanQueue::find_leading_job(const Tile& tile) const {
+  // A job that has joined some of a tile's scans holds combiner memory until the others have run.
+  const bool must_finish_tile = std::ranges::any_of(tile.jobs, &WorkerJob::has_large_partials);
+  LeadingJob leader;
+  for (const WorkerJob* job : tile.jobs) {
+    const ChainProfile& profile = job->get_profile();
+    const auto scan = tile.scans_by_time.lower_bound(profile.scan_box.first[0]);
+    if (must_finish_tile ||
+        (scan != tile.scans_by_time.end() && scan->first <= profile.scan_box.last[0])) {
+      leader = std::max(leader, {compute_score(*job, context_.now), profile.input_bytes});
+    }
+  }
+  return leader;
+}
+
 std::vector<ScanQueue::Tile*> ScanQueue::sort_tiles() {
   std::vector<std::pair<std::pair<Time, double>, Tile*>> entries;
   entries.reserve(tiles_.size());
   double max_offered_score = 0;
   for (auto& [tile_key, tile] : tiles_) {
-    // The sum of the jobs' response ratios: short jobs finish early, and none waits forever.
+    if (are_tiles_scattered()) {
+      entries.emplace_back(std::pair(Time(), -find_leading_job(tile).score), &tile);
+      continue;
+    }
     double score = 0;
     for (const WorkerJob* job : tile.jobs) {
-      score += (kInitialJobAge + context_.now - *job->first_scan_time).count() /
-               job->get_profile().input_bytes / static_cast<double>(job->group->scanning_job_count);
+      score +=
+          compute_score(*job, context_.now) / static_cast<double>(job->group->scanning_job_count);
     }
     entries.emplace_back(std::pair(tile.first_offer_time, -score), &tile);
     max_offered_score = std::max(max_offered_score, tile.is_offered() ? score : 0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <map>
 #include <set>
 #include <vector>
@@ -14,7 +15,8 @@ namespace nearcut::schedule {
 /// Shortly before a scan starts, it is offered to the other jobs whose box contains its segment.
 /// Their coordinators then open the result segments that need it, which takes combiner memory until
 /// all their tasks have run. The queue therefore finishes a tile before it offers the next, and
-/// ranks tiles only by what all nodes know: the boxes, sizes and ages of the jobs.
+/// ranks tiles only by what all nodes know: the boxes, sizes and ages of the jobs. On a large
+/// cluster, a node has no rest of a tile to finish, and serves the shortest job first.
 class ScanQueue {
  public:
   explicit ScanQueue(const SchedulerContext& context) : context_(context) {}
@@ -42,6 +44,10 @@ class ScanQueue {
   /// Returns the executions with the key of `execution`, which must be in the queue, oldest first.
   [[nodiscard]] const std::vector<WorkerExecution*>& get_members(
       const WorkerExecution& execution) const;
+
+  void handle_tick();
+  /// Returns NodeLoad::leading_job_bytes as of the last tick.
+  [[nodiscard]] double get_leading_job_bytes() const { return leading_job_bytes_; }
 
  private:
   struct Offer {
@@ -76,6 +82,14 @@ class ScanQueue {
     [[nodiscard]] bool is_offered() const { return first_offer_time != Time::max(); }
   };
 
+  /// The job that determines the rank of a tile. The others share its reads.
+  struct LeadingJob {
+    double score = 0;
+    double input_bytes = std::numeric_limits<double>::infinity();
+
+    auto operator<=>(const LeadingJob&) const = default;
+  };
+
   /// A prefetch counts toward the fair share like a slot.
   struct RunningPrefetch {
     std::vector<WorkerJob*> jobs;
@@ -93,8 +107,12 @@ class ScanQueue {
   void add_job(WorkerJob& job);
   [[nodiscard]] Tile& find_or_add_tile(const ScanKey& tile_key);
   [[nodiscard]] Scan* find_scan(const ScanKey& key);
+  /// Returns true on a cluster so large that a node has about one scan of each tile.
+  [[nodiscard]] bool are_tiles_scattered() const;
+  [[nodiscard]] LeadingJob find_leading_job(const Tile& tile) const;
   /// Returns the offered tiles, oldest first, and then the others by descending score. A tile
-  /// whose score far exceeds those of the offered ones becomes the oldest.
+  /// whose score far exceeds those of the offered ones becomes the oldest. Scattered tiles are
+  /// sorted by their LeadingJob alone (journal/design/job-order.md).
   [[nodiscard]] std::vector<Tile*> sort_tiles();
   [[nodiscard]] bool has_enough_prefetches() const;
   /// Returns nullptr if enough scans are prefetched, or if the next ones await answers.
@@ -114,6 +132,7 @@ class ScanQueue {
   /// The jobs with queued work that lacked WorkerJob::may_start_scan at the last selection.
   std::set<const WorkerJob*> ineligible_jobs_;
   bool is_prefetch_enabled_ = false;
+  double leading_job_bytes_ = 0;
   std::map<ScanKey, RunningPrefetch> running_prefetches_;
   /// The number of queued scans with Scan::is_prefetched, and their Scan::loaded_bytes.
   std::size_t prefetched_count_ = 0;

@@ -31,6 +31,7 @@ class WorkQueue {
   void start_members(const std::vector<WorkerExecution*>& members);
 
   [[nodiscard]] ScanQueue& get_scans() { return scans_; }
+  [[nodiscard]] const ScanQueue& get_scans() const { return scans_; }
   [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
   /// Returns true if a large job has work for which there is a slot.
   [[nodiscard]] bool has_startable_work() const;

@@ -148,6 +148,7 @@ void Worker::handle_tick() {
       kSaturationSampleWeight * ((context_.host.is_cpu_saturated() ? 1 : 0) - saturated_fraction_);
   sample_link();
   runner_.handle_tick();
+  runner_.get_scans().handle_tick();
   for (const auto& [job_id, job] : jobs_) {
     if (job->report.count_tick()) {
       reporting_coordinator_ids_.push_back(job->coordinator_id);
@@ -215,6 +216,7 @@ void Worker::flush() {
 wire::NodeLoad Worker::get_load() const {
   wire::NodeLoad load;
   load.set_scan_job_count(runner_.get_scan_job_count());
+  load.set_leading_job_bytes(runner_.get_scans().get_leading_job_bytes());
   load.set_has_free_slot(runner_.has_free_slot());
   load.set_is_cpu_saturated(saturated_fraction_ > kMinSaturatedFraction);
   load.set_has_stalled_disk(has_stalled_disk_);
@@ -282,6 +284,9 @@ void Worker::open_session(const std::string& node_id, CoordinatorId coordinator_
   job->coordinator_node_id = node_id;
   job->ping_deadline = &ping_deadlines_by_node_[node_id];
   job->is_resumed = request.is_resumed();
+  job->group->start_time =
+      std::min<Time>(job->group->start_time,
+                     context_.now - std::chrono::microseconds(request.job_age_microseconds()));
   job->session_id = commands.session_id();
   job->is_session_open = true;
   job->is_batched = request.is_batched();

@@ -26,8 +26,10 @@ struct ResourceUsage {
 /// The partitions of one query, or a job without partitions.
 struct JobGroup {
   SlotUsage slots;
-  /// The members that have a WorkerJob::first_scan_time.
+  /// The members with WorkerJob::has_scans.
   std::size_t scanning_job_count = 0;
+  /// When the first coordinator of any member started.
+  Time start_time = Time::max();
 };
 
 /// A result segment that a node combines.
@@ -97,13 +99,15 @@ struct WorkerJob {
   /// The number of scans that the node had started when the job was last served.
   std::uint64_t last_scan_index = 0;
   bool may_start_scan = false;
-  /// When the session's first execution with a scan key arrived.
-  std::optional<Time> first_scan_time;
+  /// True once the session has had an execution with a scan key.
+  bool has_scans = false;
   /// The hashes of the tiles in which the job has had such an execution.
   static constexpr std::size_t kTileBitCount = 8192;
   std::bitset<kTileBitCount> visited_tiles;
   /// True if the job has left an offer unanswered since it last joined a scan.
   bool joins_scans_late = false;
+  /// True if the job's combiners cannot hold the partials of all its tasks at once.
+  bool has_large_partials = false;
 
   // The state of the Combiner.
   std::map<std::int64_t, CombinedSegment> segments;
