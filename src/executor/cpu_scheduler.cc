@@ -167,6 +167,7 @@ CpuPermit::CpuPermit(CpuScheduler& scheduler, WorkOwner owner, bool is_urgent)
 }
 
 CpuPermit::~CpuPermit() {
+  end_wait();
   const std::scoped_lock lock(scheduler_.mutex_);
   user_->detach_child(owner_.job_id);
   scheduler_.get_class_account(*this).detach_child(owner_.user_name);
@@ -194,10 +195,14 @@ void CpuPermit::begin_blocking(WaitCause cause) {
   release();
 }
 
-void CpuPermit::end_blocking() {
+void CpuPermit::end_wait() {
   if (waiter_count_ != nullptr) {
     --*std::exchange(waiter_count_, nullptr);
   }
+}
+
+void CpuPermit::end_blocking() {
+  end_wait();
   acquire();
 }
 

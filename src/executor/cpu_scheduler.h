@@ -114,6 +114,7 @@ class CpuPermit final : public BlockingObserver {
  private:
   friend class CpuScheduler;
   void yield_permit();
+  void end_wait();
 
   CpuScheduler& scheduler_;
   const WorkOwner owner_;

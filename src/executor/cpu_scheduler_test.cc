@@ -59,6 +59,18 @@ TEST_F(CpuSchedulerTest, SharesTimeBetweenUsersThenBetweenTheirQueries) {
   EXPECT_EQ(counts[3], 0) << "the older work of a query finishes first";
 }
 
+TEST(CpuPermitTest, DoesNotCountAsWaiterAfterEndingWhileBlocked) {
+  CpuScheduler scheduler(/*permit_count=*/1);
+  {
+    CpuPermit permit(scheduler, {"ada", "1"});
+    permit.acquire();
+    permit.begin_blocking(WaitCause::other);
+    EXPECT_EQ(scheduler.get_other_waiter_count(), 1);
+  }
+
+  EXPECT_EQ(scheduler.get_other_waiter_count(), 0);
+}
+
 TEST_F(CpuSchedulerTest, RunsSmallQueryBeforeLargeOnes) {
   const std::vector<int> counts = run_time_slices({{"ada", "1"}, {"bob", "2", true}}, 20);
 
