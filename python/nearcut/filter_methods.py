@@ -1,68 +1,22 @@
+# Generated from src/filters/descriptors.toml by harness/filter_descriptors.py; do not edit.
 """A builder method per built-in filter. A parameter that is None has the server's default."""
 
 import abc
-import json
-import os
 from collections.abc import Sequence
-from pathlib import Path
-from typing import Any, Literal, Protocol, Self, TypedDict, Unpack, runtime_checkable
+from typing import Any, Literal, Self, Unpack
 
-import numpy as np
 from numpy.typing import ArrayLike
 
-from nearcut.errors import InvalidQueryError
-from nearcut.query_values import Bounds, convert_bounds, flatten_names, pack_positions
-
-GroupBy = Literal["calendar_day", "month", "season", "none"]
-
-
-class Placement(TypedDict, total=False):
-    """The options that every filter accepts. Both are automatic by default."""
-
-    placement: Literal["storage", "compute"]
-    copies: int
-
-
-class TimeGrouping(Placement, total=False):
-    resample: Literal["day", "month", "season", "year"] | None
-    group_by: GroupBy | None
-    weights: Literal["equal", "duration"]
-    min_count: int
-    min_valid_fraction: float
-
-
-class HeatwaveDefinition(Placement, total=False):
-    percentile: float
-    window_days: int
-    smoothing_days: int
-    min_duration_days: int
-    max_gap_days: int
-    max_missing_days: int
-
-
-@runtime_checkable
-class DatasetReference(Protocol):
-    """The part of `nearcut.Dataset` that identifies it."""
-
-    name: str
-    version: int | None
-
-
-def get_grid_name(grid: str | DatasetReference | None) -> str | None:
-    if grid is None or isinstance(grid, str):
-        return grid
-    if not isinstance(grid, DatasetReference):
-        raise InvalidQueryError(
-            f"grid has the type {type(grid).__module__}.{type(grid).__name__}; expected a dataset "
-            "of the cluster or its name. Load another grid with `nearcut ingest` first"
-        )
-    if grid.version is not None:
-        raise InvalidQueryError(f"{grid=} has a version, but regrid uses the latest one")
-    return grid.name
-
-
-def convert_baseline(baseline: Bounds) -> Any:
-    return None if baseline is None else convert_bounds("time", baseline)
+from nearcut.filter_arguments import (
+    DatasetReference,
+    Placement,
+    convert_baseline,
+    get_bin_count,
+    get_bin_edges,
+    get_grid_name,
+    load_geometry,
+)
+from nearcut.query_values import Bounds, flatten_names, pack_positions
 
 
 class FilterMethods(abc.ABC):
@@ -71,78 +25,16 @@ class FilterMethods(abc.ABC):
 
     def decode(self, **options: Unpack[Placement]) -> Self:
         """Applies CF packing, fill values and valid ranges. It is implied when omitted."""
-        return self.filter("decode", **options)
+        parameters: dict[str, Any] = {}
+        return self.filter("decode", **parameters, **options)
 
     def mask(self, keep: str, **options: Unpack[Placement]) -> Self:
-        """Keeps the cells where the expression `keep` is true. Missing operands act as NaN."""
-        return self.filter("mask", keep=keep, **options)
+        """Keeps the cells where the expression `keep` is true. Missing operands act as NaN.
 
-    def derive(
-        self,
-        variable: str,
-        expression: str,
-        *,
-        units: str | None = None,
-        long_name: str | None = None,
-        output: bool | None = None,
-        **options: Unpack[Placement],
-    ) -> Self:
-        """Computes `variable`. With `output=False`, only later filters see it."""
-        return self.filter(
-            "derive",
-            variable=variable,
-            expression=expression,
-            units=units,
-            long_name=long_name,
-            output=output,
-            **options,
-        )
-
-    def convert_units(
-        self,
-        units: str,
-        *,
-        variables: Sequence[str] | None = None,
-        from_units: str | None = None,
-        difference: bool | None = None,
-        **options: Unpack[Placement],
-    ) -> Self:
-        """Converts to `units`. With `difference=True`, no offset is applied."""
-        parameters = {"from": from_units, "variables": variables, "difference": difference}
-        return self.filter("convert_units", units=units, **parameters, **options)
-
-    def gradient(
-        self,
-        *variables: str | Sequence[str],
-        outputs: Literal["gradient", "input", "both"] | None = None,
-        **options: Unpack[Placement],
-    ) -> Self:
-        """Computes `<variable>_gradient`: the horizontal gradient's magnitude per kilometre."""
-        return self.filter(
-            "gradient", variables=flatten_names(variables), outputs=outputs, **options
-        )
-
-    def stride(
-        self,
-        *,
-        time: int | None = None,
-        level: int | None = None,
-        lat: int | None = None,
-        lon: int | None = None,
-        **options: Unpack[Placement],
-    ) -> Self:
-        """Keeps every n-th cell of each axis."""
-        return self.filter("stride", time=time, level=level, lat=lat, lon=lon, **options)
-
-    def levels(
-        self,
-        values: ArrayLike,
-        *,
-        method: Literal["exact", "nearest"] | None = None,
-        **options: Unpack[Placement],
-    ) -> Self:
-        """Keeps the levels with the coordinates `values`."""
-        return self.filter("levels", values=values, method=method, **options)
+        keep: An expression.
+        """
+        parameters: dict[str, Any] = {"keep": keep}
+        return self.filter("mask", **parameters, **options)
 
     def regrid(
         self,
@@ -154,64 +46,55 @@ class FilterMethods(abc.ABC):
         min_valid_fraction: float | None = None,
         **options: Unpack[Placement],
     ) -> Self:
-        """Regrids to `resolution` degrees, or to the grid of the latest version of `grid`."""
-        return self.filter(
-            "regrid",
-            method=method,
-            resolution=resolution,
-            grid=get_grid_name(grid),
-            crop=crop,
-            min_valid_fraction=min_valid_fraction,
-            **options,
-        )
+        """Regrids to `resolution` degrees, or to the grid of the latest version of `grid`.
+
+        resolution: The spacing of the target grid in degrees.
+        method: How source cells are combined. Default: `conservative`.
+        grid: Instead of `resolution`: the name of a dataset whose grid is the target.
+        crop: With `grid`: keeps only the target cells whose centres lie within the selected cells
+            and the box. Default: `false`.
+        min_valid_fraction: The least weight of valid input in a target cell, within 1e-9 and the
+            coordinates' rounding noise. Default: 0; 1 for `bilinear`.
+        """
+        parameters: dict[str, Any] = {
+            "resolution": resolution,
+            "method": method,
+            "grid": get_grid_name(grid),
+            "crop": crop,
+            "min_valid_fraction": min_valid_fraction,
+        }
+        return self.filter("regrid", **parameters, **options)
 
     def reduce_time(
-        self, *statistics: str | Sequence[str], **options: Unpack[TimeGrouping]
-    ) -> Self:
-        """Replaces each variable by `<variable>_<statistic>`. The default statistic is the mean."""
-        return self.filter("reduce_time", statistics=flatten_names(statistics), **options)
-
-    def rolling_mean(
         self,
-        window: int,
-        *,
-        center: bool | None = None,
+        *statistics: str | Sequence[str],
+        resample: Literal["day", "month", "season", "year"] | None = None,
+        group_by: Literal["calendar_day", "month", "season", "none"] | None = None,
+        weights: Literal["equal", "duration"] | None = None,
         min_count: int | None = None,
+        min_valid_fraction: float | None = None,
         **options: Unpack[Placement],
     ) -> Self:
-        """Averages `window` time steps around each step, or up to it with `center=False`."""
-        return self.filter(
-            "rolling_mean", window=window, center=center, min_count=min_count, **options
-        )
+        """Replaces each variable by `<variable>_<statistic>`, computed over time.
 
-    def anomaly(
-        self,
-        group_by: GroupBy | None = None,
-        *,
-        baseline: Bounds = None,
-        variables: Sequence[str] | None = None,
-        **options: Unpack[Placement],
-    ) -> Self:
-        """Computes `<variable>_anomaly` against the climatology of `baseline`."""
-        return self.filter(
-            "anomaly",
-            group_by=group_by,
-            baseline=convert_baseline(baseline),
-            variables=variables,
-            **options,
-        )
-
-    def marine_heatwave(
-        self,
-        variable: str | None = None,
-        *,
-        baseline: Bounds = None,
-        **options: Unpack[HeatwaveDefinition],
-    ) -> Self:
-        """Computes `<variable>_heatwave`: 1 on the days of a marine heatwave, 0 on others."""
-        return self.filter(
-            "marine_heatwave", variable=variable, baseline=convert_baseline(baseline), **options
-        )
+        statistics: `count`, `sum`, `mean`, `min`, `max`, `var`, `std`, `trend`, `median`, or
+            percentiles such as `p90`. Default: `["mean"]`.
+        resample: One step per period.
+        group_by: Instead of `resample`: the groups of a climatology. Default: `none`.
+        weights: The weights of the time steps. Default: `equal`.
+        min_count: The least number of valid values. Default: 1.
+        min_valid_fraction: The least weight of the valid values, as a fraction of that of the
+            group's time steps in the box, absent ones included. The tolerance is 1e-9. Default: 0.
+        """
+        parameters: dict[str, Any] = {
+            "statistics": flatten_names(statistics),
+            "resample": resample,
+            "group_by": group_by,
+            "weights": weights,
+            "min_count": min_count,
+            "min_valid_fraction": min_valid_fraction,
+        }
+        return self.filter("reduce_time", **parameters, **options)
 
     def reduce_space(
         self,
@@ -220,14 +103,20 @@ class FilterMethods(abc.ABC):
         weights: Literal["area", "equal"] | None = None,
         **options: Unpack[Placement],
     ) -> Self:
-        """Replaces each variable by `<variable>_<statistic>`, by default its area-weighted mean."""
-        return self.filter(
-            "reduce_space",
-            statistics=flatten_names(statistics),
-            axes=axes,
-            weights=weights,
-            **options,
-        )
+        """Replaces each variable by `<variable>_<statistic>`, by default its area-weighted mean.
+
+        statistics: `count`, `sum`, `mean`, `min`, `max`, `var`, `std` or `area`. Default:
+            `["mean"]`.
+        axes: The axes to reduce: `"lon"` gives zonal statistics and `"lat"` meridional ones.
+            Default: `["lat", "lon"]`.
+        weights: A cell's area, or 1 per cell. Default: `area`.
+        """
+        parameters: dict[str, Any] = {
+            "statistics": flatten_names(statistics),
+            "axes": axes,
+            "weights": weights,
+        }
+        return self.filter("reduce_space", **parameters, **options)
 
     def zonal_mean(self, **options: Unpack[Placement]) -> Self:
         """Computes `<variable>_mean` over longitude."""
@@ -237,26 +126,211 @@ class FilterMethods(abc.ABC):
         """Computes `<variable>_mean` over latitude, weighted by area."""
         return self.reduce_space(axes="lat", **options)
 
+    def anomaly(
+        self,
+        group_by: Literal["calendar_day", "month", "season", "none"] | None = None,
+        *,
+        baseline: Bounds | None = None,
+        variables: str | Sequence[str] | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Computes `<variable>_anomaly` against the climatology of `baseline`.
+
+        group_by: The groups of the climatology; `none` is the whole baseline. Default: `month`.
+        baseline: The period of the climatology. Default: the box.
+        variables: The variables to which the filter applies.
+        """
+        parameters: dict[str, Any] = {
+            "group_by": group_by,
+            "baseline": convert_baseline(baseline),
+            "variables": variables,
+        }
+        return self.filter("anomaly", **parameters, **options)
+
+    def rolling_mean(
+        self,
+        window: int,
+        *,
+        center: bool | None = None,
+        min_count: int | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Averages `window` time steps around each step, or up to it with `center=False`.
+
+        window: The number of time steps, at most that of the box.
+        center: With `false`, a window ends at its step. A centred window of even length has one
+            more step before its own than after it, as in xarray. Default: `true`.
+        min_count: The least number of valid values in a window. Default: `window`.
+        """
+        parameters: dict[str, Any] = {"window": window, "center": center, "min_count": min_count}
+        return self.filter("rolling_mean", **parameters, **options)
+
+    def marine_heatwave(
+        self,
+        variable: str | None = None,
+        *,
+        percentile: float | None = None,
+        window_days: int | None = None,
+        smoothing_days: int | None = None,
+        min_duration_days: int | None = None,
+        max_gap_days: int | None = None,
+        max_missing_days: int | None = None,
+        baseline: Bounds | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Computes `<variable>_heatwave`: 1 on the days of a marine heatwave, 0 on others.
+
+        variable: The temperature. Default: the only floating-point output.
+        percentile: From 0 to 100. Default: 90.
+        window_days: The calendar days whose values are pooled for a percentile; odd. Default: 11.
+        smoothing_days: The calendar days over which percentiles are averaged; odd. Default: 31.
+        min_duration_days: The shortest run that is a heatwave. Default: 5.
+        max_gap_days: The longest gap that joins two heatwaves. Default: 2.
+        max_missing_days: The most consecutive missing days, as under cloud, that do not end a run.
+            Default: 20.
+        baseline: The period of the climatology. Default: the box.
+        """
+        parameters: dict[str, Any] = {
+            "variable": variable,
+            "percentile": percentile,
+            "window_days": window_days,
+            "smoothing_days": smoothing_days,
+            "min_duration_days": min_duration_days,
+            "max_gap_days": max_gap_days,
+            "max_missing_days": max_missing_days,
+            "baseline": convert_baseline(baseline),
+        }
+        return self.filter("marine_heatwave", **parameters, **options)
+
+    def derive(
+        self,
+        variable: str,
+        expression: str,
+        *,
+        units: str | None = None,
+        long_name: str | None = None,
+        output: bool | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Computes `variable` from `expression`.
+
+        variable: The name of the result: a letter, then letters, digits and underscores. An
+            existing variable of this name is replaced.
+        expression: An expression.
+        units: An attribute of the result.
+        long_name: An attribute of the result. Default: the expression.
+        output: With `false`, only later filters see the variable. Default: `true`.
+        """
+        parameters: dict[str, Any] = {
+            "variable": variable,
+            "units": units,
+            "expression": expression,
+            "long_name": long_name,
+            "output": output,
+        }
+        return self.filter("derive", **parameters, **options)
+
+    def convert_units(
+        self,
+        units: str,
+        *,
+        difference: bool | None = None,
+        variables: str | Sequence[str] | None = None,
+        from_units: str | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Converts to `units`.
+
+        units: The new units, in UDUNITS syntax, such as `degC` or `cm s-1`.
+        difference: With `true`, the offset is not applied: 2 K becomes 2 degC. Default: the
+            variable's scale.
+        variables: The variables to convert.
+        from_units: The present units. Default: the `units` attribute.
+        """
+        parameters: dict[str, Any] = {
+            "units": units,
+            "difference": difference,
+            "variables": variables,
+            "from": from_units,
+        }
+        return self.filter("convert_units", **parameters, **options)
+
+    def gradient(
+        self,
+        *variables: str | Sequence[str],
+        outputs: Literal["gradient", "input", "both"] | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Computes `<variable>_gradient`: the horizontal gradient's magnitude per kilometre.
+
+        variables: The variables to differentiate.
+        outputs: What the result holds; later filters always see both. Default: `gradient`.
+        """
+        parameters: dict[str, Any] = {"variables": flatten_names(variables), "outputs": outputs}
+        return self.filter("gradient", **parameters, **options)
+
+    def stride(
+        self,
+        *,
+        time: int | None = None,
+        level: int | None = None,
+        lat: int | None = None,
+        lon: int | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Keeps every n-th cell of each axis.
+
+        time: The distance between kept time steps. Default: 1.
+        level: The distance between kept levels. Default: 1.
+        lat: The distance between kept rows. Default: 1.
+        lon: The distance between kept columns. Default: 1.
+        """
+        parameters: dict[str, Any] = {"time": time, "level": level, "lat": lat, "lon": lon}
+        return self.filter("stride", **parameters, **options)
+
+    def levels(
+        self,
+        values: ArrayLike,
+        *,
+        method: Literal["exact", "nearest"] | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Keeps the levels with the coordinates `values`.
+
+        values: The coordinates of the levels to keep.
+        method: `exact` compares as float32 and refuses an absent level; `nearest` takes the closest
+            one. Default: `exact`.
+        """
+        parameters: dict[str, Any] = {"values": values, "method": method}
+        return self.filter("levels", **parameters, **options)
+
     def histogram(
         self,
-        bins: int | ArrayLike,
-        range: Sequence[float] | None = None,
+        bins: int | ArrayLike | None = None,
+        range: ArrayLike | None = None,
         *,
         weights: Literal["equal", "area"] | None = None,
         per_time_step: bool | None = None,
-        variables: Sequence[str] | None = None,
+        variables: str | Sequence[str] | None = None,
         **options: Unpack[Placement],
     ) -> Self:
-        """Computes `<variable>_histogram`. `bins` is a number of bins in `range`, or the edges."""
-        return self.filter(
-            "histogram",
-            **{"edges" if np.ndim(bins) else "bins": bins},
-            range=range,
-            weights=weights,
-            per_time_step=per_time_step,
-            variables=variables,
-            **options,
-        )
+        """Computes `<variable>_histogram`. `bins` is a number of bins in `range`, or the edges.
+
+        bins: The number of equal bins, at most 4096.
+        range: The outer edges of these bins.
+        weights: `equal` counts cells; `area` adds their areas in km². Default: `equal`.
+        per_time_step: With `true`, each time step has its own histogram. Default: `false`.
+        variables: The variables to which the filter applies.
+        """
+        parameters: dict[str, Any] = {
+            "bins": get_bin_count(bins),
+            "range": range,
+            "edges": get_bin_edges(bins),
+            "weights": weights,
+            "per_time_step": per_time_step,
+            "variables": variables,
+        }
+        return self.filter("histogram", **parameters, **options)
 
     def polygon(
         self,
@@ -265,46 +339,100 @@ class FilterMethods(abc.ABC):
         long_edges: Literal["wrap", "straight"] | None = None,
         **options: Unpack[Placement],
     ) -> Self:
-        """Keeps the cells inside a GeoJSON mapping or file, or a Shapely or GeoPandas object."""
-        if isinstance(geometry, str | os.PathLike):
-            geometry = json.loads(Path(geometry).read_bytes())
-        return self.filter("polygon", geometry=geometry, long_edges=long_edges, **options)
+        """Keeps the cells inside a GeoJSON mapping or file, or a Shapely or GeoPandas object.
+
+        geometry: A GeoJSON `Polygon` or `MultiPolygon`, or a `Feature` or collection of them.
+        long_edges: Whether an edge of more than 180 degrees takes the short way or the long one.
+        """
+        parameters: dict[str, Any] = {"geometry": load_geometry(geometry), "long_edges": long_edges}
+        return self.filter("polygon", **parameters, **options)
 
     def point(self, *, lat: float, lon: float, **options: Unpack[Placement]) -> Self:
-        """Keeps the nearest cell."""
-        return self.filter("point", lat=lat, lon=lon, **options)
+        """Keeps the nearest cell.
+
+        lat: The latitude.
+        lon: The longitude.
+        """
+        parameters: dict[str, Any] = {"lat": lat, "lon": lon}
+        return self.filter("point", **parameters, **options)
 
     def points(self, *, lat: ArrayLike, lon: ArrayLike, **options: Unpack[Placement]) -> Self:
-        """Keeps the cell nearest to each position, along the dimension `point`."""
-        return self.filter("points", lat=pack_positions(lat), lon=pack_positions(lon), **options)
+        """Keeps the cell nearest to each position, along the dimension `point`.
+
+        lat: At most 100,000 latitudes.
+        lon: The longitude of each.
+        """
+        parameters: dict[str, Any] = {"lat": pack_positions(lat), "lon": pack_positions(lon)}
+        return self.filter("points", **parameters, **options)
 
     def track(
         self,
         *,
         time: ArrayLike,
+        tolerance_hours: float | None = None,
         lat: ArrayLike,
         lon: ArrayLike,
-        tolerance_hours: float | None = None,
         **options: Unpack[Placement],
     ) -> Self:
-        """Keeps the value nearest to each time and position, along the dimension `point`."""
-        return self.filter(
-            "track",
-            time=pack_positions(time),
-            lat=pack_positions(lat),
-            lon=pack_positions(lon),
-            tolerance_hours=tolerance_hours,
-            **options,
-        )
+        """Keeps the value nearest to each time and position, along the dimension `point`.
+
+        time: The time of each position, in any order. A partial date means the start of its period.
+        tolerance_hours: The largest distance to the matched step. Default: half the dataset's
+            spacing.
+        lat: At most 100,000 latitudes.
+        lon: The longitude of each.
+        """
+        parameters: dict[str, Any] = {
+            "time": pack_positions(time),
+            "tolerance_hours": tolerance_hours,
+            "lat": pack_positions(lat),
+            "lon": pack_positions(lon),
+        }
+        return self.filter("track", **parameters, **options)
 
     def difference(
         self, other: str, *, variable: str | None = None, **options: Unpack[Placement]
     ) -> Self:
-        """Computes `<variable>_difference` by subtracting `other`, such as "DATASET:VARIABLE"."""
-        return self.filter("difference", other=other, variable=variable, **options)
+        """Computes `<variable>_difference` by subtracting `other`.
+
+        other: A variable of this dataset, or `DATASET:VARIABLE`.
+        variable: The variable that is compared with `other`. Default: the only other floating-point
+            output.
+        """
+        parameters: dict[str, Any] = {"other": other, "variable": variable}
+        return self.filter("difference", **parameters, **options)
 
     def correlation(
-        self, other: str, *, variable: str | None = None, **options: Unpack[TimeGrouping]
+        self,
+        other: str,
+        *,
+        variable: str | None = None,
+        resample: Literal["day", "month", "season", "year"] | None = None,
+        group_by: Literal["calendar_day", "month", "season", "none"] | None = None,
+        weights: Literal["equal", "duration"] | None = None,
+        min_count: int | None = None,
+        min_valid_fraction: float | None = None,
+        **options: Unpack[Placement],
     ) -> Self:
-        """Computes `<variable>_correlation` over time with `other`, such as "DATASET:VARIABLE"."""
-        return self.filter("correlation", other=other, variable=variable, **options)
+        """Computes `<variable>_correlation` over time with `other`.
+
+        other: A variable of this dataset, or `DATASET:VARIABLE`.
+        variable: The variable that is compared with `other`. Default: the only other floating-point
+            output.
+        resample: One step per period.
+        group_by: Instead of `resample`: the groups of a climatology. Default: `none`.
+        weights: The weights of the time steps. Default: `equal`.
+        min_count: The least number of valid values. Default: 1.
+        min_valid_fraction: The least weight of the valid values, as a fraction of that of the
+            group's time steps in the box, absent ones included. The tolerance is 1e-9. Default: 0.
+        """
+        parameters: dict[str, Any] = {
+            "other": other,
+            "variable": variable,
+            "resample": resample,
+            "group_by": group_by,
+            "weights": weights,
+            "min_count": min_count,
+            "min_valid_fraction": min_valid_fraction,
+        }
+        return self.filter("correlation", **parameters, **options)

@@ -13,6 +13,7 @@ from selenium.webdriver import ActionChains
 import nearcut
 from harness.browser import start_browser
 from harness.cluster import NEARCUT_BINARY, start_cluster, wait_until
+from harness.filter_descriptors import read_descriptors
 from harness.gateway import add_user, list_gateway_clients
 from harness.source_files import write_source_file
 from harness.testing.constant_fields import ingest_fields
@@ -209,22 +210,17 @@ def test_invalid_input_is_explained_and_cannot_run(browser, gateway, tiled_datas
     assert not browser.find_element("button.primary").is_enabled()
 
 
-def test_builder_offers_every_builtin_filter_with_valid_parameters(browser, gateway, tiled_dataset):
-    def explain_filter(document):
-        query = {"dataset": tiled_dataset, "filters": [document]}
-        return gateway.request_json("POST", "/v1/explain", query)["error"]["message"]
-
+def test_builder_offers_every_described_filter_and_parameter(browser, gateway):
     browser.open_page(gateway, "datasets")
     catalog = browser.driver.execute_script(
         "return import('/console/explore/filter_catalog.js').then(m => m.BUILTIN_FILTERS)"
     )
 
-    names = explain_filter({"name": "absent"}).split("built-in filters: ")[1].split(";")[0]
-    assert {"decode", *catalog} == set(names.split(", "))
-    for name, parameters in catalog.items():
-        message = explain_filter({"name": name, "absent": 1})
-        valid_keys = message.split("valid keys: ")[1].split(";")[0]
-        assert set(parameters) <= set(valid_keys.split(", ")), name
+    assert {name: set(parameters) for name, parameters in catalog.items()} == {
+        descriptor.name: {parameter.name for parameter in descriptor.parameters}
+        for descriptor in read_descriptors()
+        if descriptor.name != "decode"
+    }
 
 
 @pytest.mark.parametrize(

@@ -10,14 +10,21 @@ import {
 } from "../components.js";
 import { createElement } from "../dom.js";
 import { readFormState, restoreFormState } from "./draft.js";
-import {
-  BUILTIN_FILTERS,
-  COMMON_PARAMETERS,
-  REGISTERED_FILTER_PARAMETERS,
-} from "./filter_catalog.js";
+import { BUILTIN_FILTERS } from "./filter_catalog.js";
 import { omitUndefinedValues, readValue } from "./parameter_values.js";
 
 const PROMPT = "Add a filter…";
+
+const COMMON_PARAMETERS = {
+  placement: { type: "text", choices: ["storage", "compute"], isAdvanced: true },
+  copies: { type: "number", isAdvanced: true },
+};
+
+const REGISTERED_FILTER_PARAMETERS = {
+  name: { type: "text" },
+  version: { type: "number" },
+  parameters: { type: "object", hint: '{"threshold": 2}', isWide: true },
+};
 
 function createControl(name, { choices, initial, hint, isWide }) {
   if (choices) {

@@ -36,7 +36,9 @@ function formatFilterCall({ name, ...parameters }) {
   }
   const entries = Object.entries(parameters);
   const variadicEntry = entries.find(([key]) => BUILTIN_FILTERS[name][key]?.isVariadic);
-  const keywordEntries = entries.filter((entry) => entry !== variadicEntry);
+  const keywordEntries = entries
+    .filter((entry) => entry !== variadicEntry)
+    .map(([key, value]) => [BUILTIN_FILTERS[name][key]?.pythonName ?? key, value]);
   return formatCall(name, variadicEntry?.[1] ?? [], keywordEntries);
 }
 

@@ -1,113 +1,117 @@
-// The form fields of each built-in filter. The server validates the values.
+// Generated from src/filters/descriptors.toml by harness/filter_descriptors.py; do not edit.
 //
-// A parameter has a `type` of parameter_values.js or `choices`. `initial` fills the field and
-// `hint` is its placeholder. `isAdvanced` hides it at first. `isVariadic` marks the positional
-// arguments of the filter's Python method.
-
-const defineNumber = (options) => ({ type: "number", ...options });
-const defineText = (options) => ({ type: "text", ...options });
-const defineNumbers = (options) => ({ type: "numbers", hint: "1, 2, …", ...options });
-const defineNames = (options) => ({ type: "names", hint: "a, b, …", ...options });
-const defineChoice = (choices, options) => ({ type: "text", choices, ...options });
-const defineFlag = (options) => ({ type: "json", choices: ["true", "false"], ...options });
-
-const ADVANCED = { isAdvanced: true };
-const VARIABLES = defineNames(ADVANCED);
-const STATISTICS = defineNames({ initial: "mean", hint: "mean, std, max", isVariadic: true });
-const BASELINE = defineNames({ hint: "1991, 2020" });
-const OTHER = defineText({ hint: "DATASET:VARIABLE" });
-const GROUPS = ["calendar_day", "month", "season"];
-const TIME_GROUPING = {
-  resample: defineChoice(["day", "month", "season", "year"]),
-  group_by: defineChoice(GROUPS, ADVANCED),
-  weights: defineChoice(["equal", "duration"], ADVANCED),
-  min_count: defineNumber(ADVANCED),
-  min_valid_fraction: defineNumber(ADVANCED),
-};
-
-export const COMMON_PARAMETERS = {
-  placement: defineChoice(["storage", "compute"], ADVANCED),
-  copies: defineNumber(ADVANCED),
-};
-
-export const REGISTERED_FILTER_PARAMETERS = {
-  name: defineText(),
-  version: defineNumber(),
-  parameters: { type: "object", hint: '{"threshold": 2}', isWide: true },
-};
+// The form fields of each built-in filter. A parameter has a `type` of parameter_values.js, and may
+// have `choices`. `initial` fills the field and `hint` is its placeholder. `isAdvanced` hides it at
+// first. `isVariadic` and `pythonName` describe its argument in the filter's Python method.
 
 export const BUILTIN_FILTERS = {
-  mask: { keep: defineText({ hint: "quality_level >= 4", isWide: true }) },
-  regrid: {
-    resolution: defineNumber({ initial: "1" }),
-    method: defineChoice(["conservative", "bilinear", "nearest"]),
-    grid: defineText({ hint: "DATASET", ...ADVANCED }),
-    crop: defineFlag(ADVANCED),
-    min_valid_fraction: defineNumber(ADVANCED),
+  mask: {
+    keep: { type: "text", hint: "quality_level >= 4", isWide: true },
   },
-  reduce_time: { statistics: STATISTICS, ...TIME_GROUPING },
+  regrid: {
+    resolution: { type: "number", initial: "1" },
+    method: { type: "text", choices: ["conservative", "bilinear", "nearest"] },
+    grid: { type: "text", hint: "DATASET", isAdvanced: true },
+    crop: { type: "json", choices: ["true", "false"], isAdvanced: true },
+    min_valid_fraction: { type: "number", isAdvanced: true },
+  },
+  reduce_time: {
+    statistics: { type: "names", hint: "mean, std, max", initial: "mean", isVariadic: true },
+    resample: { type: "text", choices: ["day", "month", "season", "year"] },
+    group_by: { type: "text", isAdvanced: true, choices: ["calendar_day", "month", "season", "none"] },
+    weights: { type: "text", isAdvanced: true, choices: ["equal", "duration"] },
+    min_count: { type: "number", isAdvanced: true },
+    min_valid_fraction: { type: "number", isAdvanced: true },
+  },
   reduce_space: {
-    statistics: STATISTICS,
-    axes: defineNames({ hint: "lat, lon" }),
-    weights: defineChoice(["area", "equal"], ADVANCED),
+    statistics: { type: "names", hint: "mean, std, max", initial: "mean", isVariadic: true },
+    axes: { type: "names", hint: "lat, lon" },
+    weights: { type: "text", isAdvanced: true, choices: ["area", "equal"] },
   },
   anomaly: {
-    group_by: defineChoice([...GROUPS, "none"]),
-    baseline: BASELINE,
-    variables: VARIABLES,
+    group_by: { type: "text", choices: ["calendar_day", "month", "season", "none"] },
+    baseline: { type: "names", hint: "1991, 2020" },
+    variables: { type: "names", hint: "a, b, …", isAdvanced: true },
   },
   rolling_mean: {
-    window: defineNumber({ initial: "5" }),
-    center: defineFlag(),
-    min_count: defineNumber(ADVANCED),
+    window: { type: "number", initial: "5" },
+    center: { type: "json", choices: ["true", "false"] },
+    min_count: { type: "number", isAdvanced: true },
   },
   marine_heatwave: {
-    baseline: BASELINE,
-    percentile: defineNumber(),
-    variable: defineText(ADVANCED),
-    window_days: defineNumber(ADVANCED),
-    smoothing_days: defineNumber(ADVANCED),
-    min_duration_days: defineNumber(ADVANCED),
-    max_gap_days: defineNumber(ADVANCED),
-    max_missing_days: defineNumber(ADVANCED),
+    variable: { type: "text", isAdvanced: true },
+    percentile: { type: "number" },
+    window_days: { type: "number", isAdvanced: true },
+    smoothing_days: { type: "number", isAdvanced: true },
+    min_duration_days: { type: "number", isAdvanced: true },
+    max_gap_days: { type: "number", isAdvanced: true },
+    max_missing_days: { type: "number", isAdvanced: true },
+    baseline: { type: "names", hint: "1991, 2020" },
   },
   derive: {
-    variable: defineText(),
-    units: defineText(),
-    expression: defineText({ hint: "hypot(u, v)", isWide: true }),
-    long_name: defineText(ADVANCED),
-    output: defineFlag(ADVANCED),
+    variable: { type: "text" },
+    units: { type: "text" },
+    expression: { type: "text", hint: "hypot(u, v)", isWide: true },
+    long_name: { type: "text", isAdvanced: true },
+    output: { type: "json", choices: ["true", "false"], isAdvanced: true },
   },
   convert_units: {
-    units: defineText({ hint: "degC" }),
-    difference: defineFlag(),
-    variables: VARIABLES,
+    units: { type: "text", hint: "degC" },
+    difference: { type: "json", choices: ["true", "false"] },
+    variables: { type: "names", hint: "a, b, …", isAdvanced: true },
+    from: { type: "text", isAdvanced: true, pythonName: "from_units" },
   },
   gradient: {
-    variables: defineNames({ isVariadic: true }),
-    outputs: defineChoice(["gradient", "input", "both"]),
+    variables: { type: "names", hint: "a, b, …", isVariadic: true },
+    outputs: { type: "text", choices: ["gradient", "input", "both"] },
   },
-  stride: { time: defineNumber(), level: defineNumber(), lat: defineNumber(), lon: defineNumber() },
-  levels: { values: defineNumbers(), method: defineChoice(["exact", "nearest"]) },
+  stride: {
+    time: { type: "number" },
+    level: { type: "number" },
+    lat: { type: "number" },
+    lon: { type: "number" },
+  },
+  levels: {
+    values: { type: "numbers", hint: "1, 2, …" },
+    method: { type: "text", choices: ["exact", "nearest"] },
+  },
   histogram: {
-    bins: defineNumber({ initial: "20" }),
-    range: defineNumbers({ hint: "270, 310" }),
-    weights: defineChoice(["equal", "area"], ADVANCED),
-    per_time_step: defineFlag(ADVANCED),
-    variables: VARIABLES,
+    bins: { type: "number", initial: "20" },
+    range: { type: "numbers", hint: "270, 310" },
+    edges: { type: "numbers", hint: "1, 2, …", isAdvanced: true, pythonName: "bins" },
+    weights: { type: "text", isAdvanced: true, choices: ["equal", "area"] },
+    per_time_step: { type: "json", choices: ["true", "false"], isAdvanced: true },
+    variables: { type: "names", hint: "a, b, …", isAdvanced: true },
   },
   polygon: {
     geometry: { type: "object", hint: "GeoJSON", isWide: true },
-    long_edges: defineChoice(["wrap", "straight"], ADVANCED),
+    long_edges: { type: "text", isAdvanced: true, choices: ["wrap", "straight"] },
   },
-  point: { lat: defineNumber(), lon: defineNumber() },
-  points: { lat: defineNumbers(), lon: defineNumbers() },
+  point: {
+    lat: { type: "number" },
+    lon: { type: "number" },
+  },
+  points: {
+    lat: { type: "numbers", hint: "1, 2, …" },
+    lon: { type: "numbers", hint: "1, 2, …" },
+  },
   track: {
-    time: defineNames({ hint: "2020-01-01T06:00, …", isWide: true }),
-    lat: defineNumbers(),
-    lon: defineNumbers(),
-    tolerance_hours: defineNumber(ADVANCED),
+    time: { type: "names", hint: "2020-01-01T06:00, …", isWide: true },
+    tolerance_hours: { type: "number", isAdvanced: true },
+    lat: { type: "numbers", hint: "1, 2, …" },
+    lon: { type: "numbers", hint: "1, 2, …" },
   },
-  difference: { other: OTHER, variable: defineText() },
-  correlation: { other: OTHER, variable: defineText(ADVANCED), ...TIME_GROUPING },
+  difference: {
+    other: { type: "text", hint: "DATASET:VARIABLE" },
+    variable: { type: "text" },
+  },
+  correlation: {
+    other: { type: "text", hint: "DATASET:VARIABLE" },
+    variable: { type: "text" },
+    resample: { type: "text", choices: ["day", "month", "season", "year"] },
+    group_by: { type: "text", isAdvanced: true, choices: ["calendar_day", "month", "season", "none"] },
+    weights: { type: "text", isAdvanced: true, choices: ["equal", "duration"] },
+    min_count: { type: "number", isAdvanced: true },
+    min_valid_fraction: { type: "number", isAdvanced: true },
+  },
 };
