@@ -21,17 +21,12 @@ trigger, which passed. [H13](h13-regional-anomaly.md) has its own entry.
 |---|---|---|---|---|---|---|
 | [LQ4](lq4-filter-restarts.md) | independent tester (model), part `overload` | A registered reducer over many small segments, on small nodes or in several queries | About 10 times the CPU time; no failure | From reading: `filters/sandbox/process_pool.cc` keeps too few idle processes | Keep idle processes in unused work memory | `test_filter_restarts.py` |
 
-## Unit conversion
-
-[VZ1](vz1-separate-masks.md) (a refusal) has an
-expected failure in `tests/query/test_converted_operands.py`.
-
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O1, O2, VB4, O6, U16, S2, S5, U1, U6, VR6, VW2, TH2, TK2, TK5, TK6, TK7, TK8, TK10, VK6, VK8, TP9, H8 and H13 have an expected failure
+C8, C14, O1, O2, VB4, O6, U16, S2, S5, U1, U6, VW2, TH2, TK2, TK5, TK6, TK7, TK8, TK10, VK6, VK8, TP9, H8 and H13 have an expected failure
 beside their other tests.
-So have VZ6, VZ7 and VY5. The remainders of TO2, LQ3, TM1, TM8, TM9, VB3, VC3 and VC4 have none. The original case of TO3 was not confirmed as fixed.
+So have VZ6 and VZ7. The remainders of TO2, LQ3, TM1, TM8, TM9, VB3, VC3 and VC4 have none. The original case of TO3 was not confirmed as fixed.
 [K23](k23-storage-link-shares.md) has an expected failure: many small queries get several shares of a very slow storage link.
 
 ## Leads

@@ -11,7 +11,10 @@ multiples of the divisor.
 **Fix.** It also seeks the decimal in each operand's decoded units, and moves the dividend of `%` to an integer that it
 equals.
 
-**Cost and limits.** These results change (kernel version 8). `ice % 0.1 == 0.05` is still false, as `0.15 % 0.1 ==
-0.05` is in float64; it has an expected failure.
+A comparison with a constant passes that constant to the `%` before it, which returns it exactly where the dividend
+equals a multiple of the divisor plus the constant. So `ice % 0.1 == 0.05` holds, unlike `0.15 % 0.1 == 0.05` in float64.
+
+**Cost and limits.** These results change (kernel versions 8 and 9). A remainder that `derive` outputs keeps its float64
+value.
 
 **Test.** `test_rounding.py -k "after_conversion or discontinuity or remainder"`

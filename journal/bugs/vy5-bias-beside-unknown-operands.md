@@ -1,9 +1,10 @@
-# VY5: `t * gain + bias` loses its offset if `t` has no units (open)
+# VY5: `t * gain + bias` lost its offset if `t` had no units
 
 **Found by.** Independent tester (model), part `final commits`.
 
 **Cause.** One known difference makes the result a difference, as it should for `anomaly * weight`.
 
-**Fix.** The fixes of VZ2 and VY1 miss it. Refusing every operand of unknown kind was not tried.
+**Fix.** The inference read all operands of unknown scale alike: all as temperatures, or all as differences. It now tries
+every combination, and the result is a difference only if it is one in all of them.
 
-**Test.** Expected to fail: `test_converted_operands.py -k beside_a_bias`
+**Test.** `test_converted_operands.py -k beside_a_bias`, and `ScaleTest` of `plan_test`

@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of VR1, `reads_converted_variable` in `check_omitted_operands` spans all later filters.
 
-**Fix.** Open; none was tried. Suggested: evaluate it per filter. Until then, state `variables` in `convert_units`.
+**Fix.** The planner traces the operands of each later filter through their lineage, and checks each filter by itself.
 
-**Test.** `test_converted_operands.py -k separate_masks` (expected failure)
+**Test.** `test_converted_operands.py -k separate_masks`, and `ConversionScopeTest` of `plan_test`

@@ -1,0 +1,47 @@
+# The bound plan and its normal form
+
+## Problem
+
+The planner of 0.2.0 had no intermediate representation. 37 lines branched on a filter's name and parsed its JSON again, and
+columns were pruned by predicting the names that later filters would generate. A new filter that averaged, counted or renamed
+had to be added to several name lists, and nothing failed if it was not. The computation id hashed the query's text, so a default
+that was spelled out changed it, and no key existed for a prefix of the chain.
+
+## Options for pruning
+
+Pruning changes column indices, which every kernel stores. None of these was timed against another; the reasons are from reading.
+
+| Option | Outcome |
+|---|---|
+| Plan each filter over all variables, and again after pruning | Rejected: regrid weights and polygon rasters would be computed twice on every node. |
+| Bind once, and hand each filter its projected output variables | Rejected: some attributes need the real grid, such as the axis in `cell_methods`, which the binder lacks. |
+| **Split each filter into `bind_columns` and `create_plan`, which calls the former again** | Chosen. Binding touches no axis. The planner finds each computed column's id by its name and operand ids. |
+
+The chosen split has one rule: what binding does to a variable may not depend on which other variables the query needs. The old
+default of `convert_units` broke it, since it converted a variable if a *needed* variable of a second dataset had its name. That
+case is now refused. All other checks moved after pruning.
+
+Inserted filters (gap padding, repeated polygons) depend on the grid, which the passes do not know. They are always inserted, and
+return no plan where they have nothing to do. That replaced the insertion into the vector that the planner was iterating.
+
+Binding over all variables multiplies unused columns by the number of statistics at each reducer. Columns that are no outputs
+are dropped once no later filter names a variable, and a reducer binds at most 16,384 columns.
+
+## The normal form
+
+Each filter writes what it has resolved: enumerators, indices, conversion factors, the compiled expression. Normalizing the JSON
+instead would have left whitespace, names and `edges` against `bins` apart. Hashing the kernels' tables would have made every
+box a different key, which defeats reuse between boxes and periods. So a stage has two texts: `normal_form`, which is equal in
+every box, and `selection_form`, with step weights, absent steps and the box's bounds.
+
+A compiled threshold depends on the packings of *all* time steps, because it is widened to the packed values that equal it. An
+append with a new scale factor therefore changes the normal form of such a mask, although the old steps' bytes may be the same.
+
+## Meaning
+
+Queries read `kind` and `scale`, and the word lists are gone. The scale of an expression was found by reading all operands of
+unknown scale alike; trying each combination fixed VY5 and removed two special cases.
+
+A float32 value equals its shortest decimal. Casting every constant to float32, as NumPy does, was rejected: `x >= 1e-60` would
+keep zeros, and `x >= 0.500000001` would keep 0.5. Applying the rule to histogram edges too was a wrong guess: it moved 161 of 1,500
+bins of the OSTIA sample away from `numpy.histogram`, so histograms keep float64 edges.
