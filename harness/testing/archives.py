@@ -1,6 +1,8 @@
 """Builds directories of minimal source files, and ingests them."""
 
+import shlex
 import subprocess
+import tomllib
 
 import numpy as np
 import zarr
@@ -43,8 +45,11 @@ class Archive:
             dimension_names=dimensions if zarr_format == 3 else None,
         )
 
+    def run_ingest(self, *options):
+        return self.cluster.run("ingest", self.dataset_name, self.directory, *options)
+
     def ingest_files(self, *options):
-        return self.cluster.run("ingest", self.dataset_name, self.directory, *options).stderr
+        return self.run_ingest(*options).stderr
 
     def query_values(self, *filters):
         query = {"dataset": self.dataset_name, "filters": list(filters), "dtype": "float64"}
@@ -62,6 +67,16 @@ class Archive:
         result = self.query_values()
         bounds = result[result.time.bounds].assign_attrs(result.time.attrs)
         return [date.isoformat().removesuffix("T00:00:00") for date in get_dates(bounds)]
+
+    def inspect_files(self, *options):
+        return tomllib.loads(self.run_ingest("--inspect", *options).stdout)
+
+    def list_readings(self, *options):
+        """Returns the options of each reading of the only question, which stops an ingest."""
+        (question,) = self.inspect_files(*options)["open_questions"]
+        texts = [reading["option"] for reading in question["readings"]]
+        self.assert_refused(question["problem"], *texts, options=options)
+        return [shlex.split(text) for text in texts]
 
     def assert_refused(self, *causes, options=()):
         assert_ingest_refused(self.cluster, self.dataset_name, [self.directory, *options], *causes)

@@ -10,4 +10,4 @@
 
 **Cost and limits.** None.
 
-**Test.** `test_ingest_tool_history.py -k climatologies`
+**Test.** `test_ingest_tool_outputs.py -k climatologies`

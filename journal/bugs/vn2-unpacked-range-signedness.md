@@ -10,4 +10,4 @@
 
 **Cost and limits.** Unsigned values with such a range need `--attribute V:_Unsigned=true`.
 
-**Test.** `test_ingest_tool_history.py -k unpacked_range`
+**Test.** `test_ingest_tool_outputs.py -k unpacked_range`

@@ -10,4 +10,4 @@
 
 **Cost and limits.** A file that `ncpdq` left unsigned needs `--valid-range V=stored`.
 
-**Test.** `test_ingest_tool_history.py -k packed_by_ncpdq`
+**Test.** `test_ingest_tool_outputs.py -k packed_by_ncpdq`

@@ -10,4 +10,4 @@
 
 **Cost and limits.** Other combined short options still cause that refusal, which names its remedy.
 
-**Test.** `test_ingest_tool_history.py -k reordered`
+**Test.** `test_ingest_tool_outputs.py -k reordered`

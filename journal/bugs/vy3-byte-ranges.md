@@ -6,4 +6,4 @@
 
 **Fix.** It accepts only that maximum, or one less.
 
-**Test.** `test_ingest_tool_history.py -k bytes_signed`
+**Test.** `test_ingest_tool_outputs.py -k bytes_signed`

@@ -6,4 +6,4 @@
 
 **Fix.** The operators are listed.
 
-**Test.** `test_ingest_tool_history.py -k climatologies`
+**Test.** `test_ingest_tool_outputs.py -k climatologies`

@@ -8,4 +8,4 @@
 
 **Cost and limits.** None.
 
-**Test.** `test_ingest_tool_history.py -k whole_type`
+**Test.** `test_ingest_tool_outputs.py -k whole_type`

@@ -8,4 +8,4 @@
 
 **Cost and limits.** None.
 
-**Test.** `test_ingest_tool_history.py -k running_means`
+**Test.** `test_ingest_tool_outputs.py -k running_means`

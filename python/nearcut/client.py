@@ -56,6 +56,13 @@ class Dataset:
         parameters = urlencode(omit_absent_values(coordinates=coordinates, version=self.version))
         return self._connection.request_json("GET", f"{self._path}?{parameters}")
 
+    def get_profile(self) -> str:
+        """Returns the source profile, by which ingest reads the files, as TOML."""
+        parameters = urlencode(omit_absent_values(version=self.version))
+        return str(
+            self._connection.request_json("GET", f"{self._path}/profile?{parameters}")["profile"]
+        )
+
     def remove_steps(self, time: Bounds) -> JsonObject:
         """Publishes a version without the time steps that `select(time=time)` selects.
 

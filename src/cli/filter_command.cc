@@ -121,7 +121,7 @@ Status try_filter(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const std::string query_text,
                            build_trial_query(arguments, manifest.name));
   NEARCUT_ASSIGN_OR_RETURN(const auto segment_shape, parse_segment_shape(arguments));
-  NEARCUT_ASSIGN_OR_RETURN(const CfOptions source_options, parse_source_options(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(const SeriesOptions source_options, parse_source_options(arguments));
   NEARCUT_ASSIGN_OR_RETURN(const LocalDataset local,
                            read_local_dataset(kLocalDatasetName, arguments.get_texts("--input"),
                                               source_options, segment_shape));

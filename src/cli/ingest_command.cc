@@ -8,6 +8,7 @@
 #include "cli/segment_shape_option.h"
 #include "cli/source_options.h"
 #include "client/ingest/ingest.h"
+#include "client/ingest/source_scan.h"
 
 namespace nearcut {
 namespace {
@@ -32,27 +33,13 @@ Result<IngestMode> parse_mode(const Arguments& arguments) {
   return arguments.has_value("--replace") ? IngestMode::replace : IngestMode::create;
 }
 
-Result<CfOptions> parse_cf_options(const Arguments& arguments) {
-  NEARCUT_ASSIGN_OR_RETURN(CfOptions options, parse_source_options(arguments));
+Result<SeriesOptions> parse_series_options(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(SeriesOptions options, parse_source_options(arguments));
   for (const std::string& text : arguments.get_texts("--variables")) {
-    std::ranges::move(split_list(text), std::back_inserter(options.variable_names));
+    std::ranges::move(split_list(text), std::back_inserter(options.cf_options.variable_names));
   }
+  options.collects_questions = arguments.has_value("--inspect");
   return options;
-}
-
-Status parse_standard_names(const Arguments& arguments, IngestOptions& options) {
-  for (const std::string& list : arguments.get_texts("--standard-name")) {
-    for (const std::string_view text : split_list(list)) {
-      const std::size_t separator_index = text.find('=');
-      if (separator_index == std::string_view::npos) {
-        return make_error(ErrorCode::invalid_argument,
-                          "--standard-name is '{}', expected VARIABLE=NAME", text);
-      }
-      options.standard_names[std::string(trim_whitespace(text.substr(0, separator_index)))] =
-          trim_whitespace(text.substr(separator_index + 1));
-    }
-  }
-  return {};
 }
 
 Status parse_part(const std::string& text, IngestOptions& options) {
@@ -73,8 +60,7 @@ Result<IngestOptions> parse_options(const Arguments& arguments) {
   IngestOptions options{.dataset_name = arguments.get_text("DATASET"),
                         .path_arguments = arguments.get_texts("PATH")};
   NEARCUT_ASSIGN_OR_RETURN(options.mode, parse_mode(arguments));
-  NEARCUT_ASSIGN_OR_RETURN(options.cf_options, parse_cf_options(arguments));
-  NEARCUT_RETURN_IF_ERROR(parse_standard_names(arguments, options));
+  NEARCUT_ASSIGN_OR_RETURN(options.series_options, parse_series_options(arguments));
   NEARCUT_ASSIGN_OR_RETURN(options.segment_shape, parse_segment_shape(arguments));
   NEARCUT_ASSIGN_OR_RETURN(options.memory_bytes, parse_byte_size(arguments.get_text("--memory")));
   NEARCUT_RETURN_IF_ERROR(parse_part(arguments.get_text("--part"), options));
@@ -123,8 +109,9 @@ std::string format_summary(const IngestOptions& options, const IngestSummary& su
   return text;
 }
 
-Result<IngestSummary> ingest_with_progress(const Arguments& arguments, IngestOptions options) {
-  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+/// Calls `run` with `options` that report to the terminal, and clears the progress line afterwards.
+template <typename Function>
+auto run_with_progress(IngestOptions options, const Function& run) {
   std::optional<ProgressLine> progress(std::in_place);
   options.report_progress = [&](double fraction, std::string_view text) {
     progress->show_fraction(fraction, text);
@@ -133,20 +120,40 @@ Result<IngestSummary> ingest_with_progress(const Arguments& arguments, IngestOpt
     progress.emplace();
     fmt::print(stderr, "warning: {}\n", escape_control_characters(message));
   };
-  options.confirm_replacement = [&] {
-    progress.emplace();
-    return confirm_discard(connection, arguments, DiscardScope::latest_version);
+  return run(options, progress);
+}
+
+Status print_inspection(const IngestOptions& parsed_options) {
+  const auto inspect = [](const IngestOptions& options, auto&) -> Result<std::string> {
+    if (!is_change_mode(options.mode)) {
+      return inspect_new_sources(options);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+    return inspect_added_sources(connection, options);
   };
-  options.confirm_update = [&](std::int64_t step_count) {
-    progress.emplace();
-    return confirm_step_discard(connection, arguments, "replaces", step_count);
-  };
-  return ingest_sources(connection, options);
+  NEARCUT_ASSIGN_OR_RETURN(const std::string profile, run_with_progress(parsed_options, inspect));
+  fmt::print("{}", profile);
+  return {};
 }
 
 Status run_ingest(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const IngestOptions options, parse_options(arguments));
-  NEARCUT_ASSIGN_OR_RETURN(const IngestSummary summary, ingest_with_progress(arguments, options));
+  if (options.series_options.collects_questions) {
+    return print_inspection(options);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  const auto ingest = [&](IngestOptions& reporting, std::optional<ProgressLine>& progress) {
+    reporting.confirm_replacement = [&] {
+      progress.emplace();
+      return confirm_discard(connection, arguments, DiscardScope::latest_version);
+    };
+    reporting.confirm_update = [&](std::int64_t step_count) {
+      progress.emplace();
+      return confirm_step_discard(connection, arguments, "replaces", step_count);
+    };
+    return ingest_sources(connection, reporting);
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const IngestSummary summary, run_with_progress(options, ingest));
   fmt::print(stderr, "{}\n", escape_control_characters(format_summary(options, summary)));
   return {};
 }
@@ -158,6 +165,7 @@ Command make_ingest_command() {
       .name = "ingest",
       .summary = "Load NetCDF files and Zarr stores into a dataset",
       .examples = {"nearcut ingest sst /archive/sst --variables sst,quality_level",
+                   "nearcut ingest sst /archive/sst --inspect",
                    "nearcut ingest sst /archive/sst/20240101.nc --append",
                    "nearcut ingest sst /archive/sst/reprocessed --update",
                    "nearcut ingest sst paths.txt --part 2/8"},
@@ -188,10 +196,9 @@ Command make_ingest_command() {
                 "Discard the whole dataset, even if the files hold less data or other quantities",
             .type = ValueType::flag},
            make_yes_flag(),
-           {.name = "--standard-name",
-            .help = "Correct the CF standard_name of a variable; an empty NAME removes it",
-            .value_name = "VARIABLE=NAME",
-            .is_repeated = true},
+           {.name = "--inspect",
+            .help = "Print the source profile and its open questions as TOML, and load nothing",
+            .type = ValueType::flag},
            {.name = "--part",
             .help = "Upload one of N parts, each from any host; the last to finish commits",
             .value_name = "I/N",

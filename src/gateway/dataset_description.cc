@@ -86,6 +86,8 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
     description["variables"][variable.name] = {
         {"stored_dtype", get_data_type_name(variable.stored_type)},
         {"is_flag", variable.is_flag},
+        {"kind", get_kind_name(variable.kind)},
+        {"scale", get_scale_name(variable.scale)},
         {"attributes", convert_attributes_to_json(variable.attributes)}};
   }
   description["attributes"] = convert_attributes_to_json(dataset.attributes);

@@ -8,6 +8,7 @@
 #include "gateway/reserved_version.h"
 #include "grid/tag_name.h"
 #include "service/path_parameters.h"
+#include "sources/profile/profile_toml.h"
 
 namespace nearcut {
 namespace {
@@ -70,6 +71,19 @@ Status show_dataset(const DatasetSources& data, HttpExchange& exchange) {
       describe_dataset(*data.catalog.get_snapshot(), version, *dataset, has_coordinates));
 }
 
+Status show_source_profile(const DatasetSources& data, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
+  const auto estimate_bytes = [](const Dataset& dataset) {
+    // The parsed document is several times larger than its text.
+    return kKibibyte * dataset.variables.size() + 32 * dataset.source_profile.size();
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
+                           load_reserved_version(data.resolver, version, exchange, estimate_bytes,
+                                                 get_last_time_index(version)));
+  NEARCUT_ASSIGN_OR_RETURN(const std::string profile, format_dataset_profile(*dataset));
+  return exchange.send_json({{"version", version.version()}, {"profile", profile}});
+}
+
 Status send_binary_metadata(const DatasetSources& data, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const bool is_suffix, read_flag_parameter(exchange, "suffix"));
   NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
@@ -112,6 +126,7 @@ void add_dataset_routes(HttpServer& server, DataCatalog& catalog, CatalogLease& 
   };
   add_route("/v1/datasets", Role::read, list_datasets);
   add_route("/v1/datasets/{dataset}", Role::read, show_dataset);
+  add_route("/v1/datasets/{dataset}/profile", Role::read, show_source_profile);
   add_route("/v1/datasets/{dataset}/segments/{segment_id}", Role::read, locate_segment);
   add_route("/v1/datasets/{dataset}/metadata", Role::ingest, send_binary_metadata);
 }

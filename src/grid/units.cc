@@ -52,6 +52,7 @@ std::string normalize_spelling(std::string_view units) {
     rules.emplace_back(std::regex("^deg(rees?)?( +(north|east|true|n|e|t))?$", std::regex::icase),
                        "degree");
     rules.emplace_back("^mb$", "mbar");
+    rules.emplace_back(std::regex(R"(\bdobsons?([ _]+units?)?\b)", std::regex::icase), "DU");
     return rules;
   }();
   std::string text(is_practical_salinity(units) ? "1e-3" : trim_whitespace(units));

@@ -38,7 +38,7 @@ std::string get_attempt_key(BeginIngestRequest request, const DatasetRecord& rec
 
 /// The attributes of a variable also describe its stored steps, so only the owner changes them. For
 /// other users, gives `source` those of `base` and its own with kAppendedPrefix, and refuses
-/// another standard name.
+/// another standard name, kind or scale. Their options do not change the stored source profile.
 Status protect_stored_attributes(const DataSnapshot& snapshot, const Dataset& base,
                                  const User& user, Dataset& source) {
   Status ownership = check_version_owner(snapshot, snapshot.get_dataset(base.name).latest(), user,
@@ -60,6 +60,17 @@ Status protect_stored_attributes(const DataSnapshot& snapshot, const Dataset& ba
     std::erase_if(requested,
                   [](const auto& entry) { return !entry.first.starts_with(kAppendedPrefix); });
     requested.insert(stored.begin(), stored.end());
+    if (base.variables[index].kind != source.variables[index].kind ||
+        base.variables[index].scale != source.variables[index].scale) {
+      return check_version_owner(snapshot, snapshot.get_dataset(base.name).latest(), user,
+                                 "change the kind or scale of a variable of");
+    }
+  }
+  if (!ownership) {
+    source.source_profile = base.source_profile;
+    const auto time = std::make_shared<Axis>(*source.grid.time);
+    time->has_ambiguous_durations |= base.grid.time->has_ambiguous_durations;
+    source.grid.time = time;
   }
   return {};
 }

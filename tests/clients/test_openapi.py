@@ -125,6 +125,7 @@ def call_dataset_operations(call_operation):
     dataset = call_operation("getDataset", dataset="sst", version=1, coordinates=True)
     assert dataset["axes"]["lat"]["values"]
     call_operation("locateSegment", dataset="sst", segment_id=0)
+    call_operation("showSourceProfile", dataset="sst")
     call_operation("getDatasetMetadata", dataset="sst")
     for suffix in ("dds", "das", "dods"):
         call_operation("readOpendap", resource=f"sst.{suffix}")

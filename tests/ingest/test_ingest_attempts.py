@@ -257,9 +257,8 @@ def test_append_of_another_user_records_the_attributes_that_it_adds(
     cluster.run("ingest", dataset_name, paths[0])
     cluster.run("user", "add", dataset_name, "--roles", "ingest", "-o", tmp_path / "user")
 
-    process = run_with_config(
-        cluster, tmp_path / "user", "ingest", dataset_name, paths[1], "--append"
-    )
+    arguments = ["ingest", dataset_name, paths[1], "--append", "--units", "wind=K"]
+    process = run_with_config(cluster, tmp_path / "user", *arguments)
 
     cluster.run("user", "delete", dataset_name)
     assert process.returncode == 0, process.stderr

@@ -24,7 +24,7 @@ def test_converted_sentinels_are_refused(cluster, client, dataset_name, tmp_path
     variables = {"ice": (stored, FLAG_ATTRIBUTES | packing)}
     path = write_source_file(tmp_path / "in.nc", variables, [0, 1], [0, 1])
 
-    with pytest.raises(RuntimeError, match="--valid-range ice=MIN:MAX"):
+    with pytest.raises(RuntimeError, match="--valid-range ice=0:100"):
         cluster.run("ingest", dataset_name, path)
 
     cluster.run("ingest", dataset_name, path, "--valid-range", "ice=0:100")
@@ -93,7 +93,7 @@ def test_fraction_without_flagged_cell_is_loaded(
         cluster.run("ingest", dataset_name, path)
 
     stored = np.float32([0, 0.25, 0.5, 1]) * max_value
-    with pytest.raises(RuntimeError, match="--valid-range ice=MIN:MAX"):
+    with pytest.raises(RuntimeError, match=f"--valid-range ice=0:{max_value} "):
         ingest_values(stored * 1.016)
 
     ingest_values(stored)

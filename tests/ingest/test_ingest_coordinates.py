@@ -169,7 +169,7 @@ def test_vertical_coordinates_with_different_names_are_compared(archive):
 @pytest.mark.parametrize(
     ("name", "texts"),
     [
-        ("units", [None, "K", "degC"]),
+        ("units", [None, "1", "degC"]),
         ("standard_name", [None, "air_temperature", "sea_water_temperature"]),
         ("cell_methods", [None, "time: mean", "time: maximum"]),
         ("flag_meanings", ["spare", "cloud", "lake"]),

@@ -109,7 +109,7 @@ def store_differently(source, generator):
     source.sst.attrs["units"] = generator.choice(["K", "kelvin", "degK"]).item()
     source["quality"] = source.quality.astype(generator.choice(["u1", "i2", "i4"]))
     if generator.random() < 0.3:
-        source["sst"] = (source.sst.dims, decode_sources(source).sst.values)
+        source["sst"] = (source.sst.dims, decode_sources(source).sst.values, {"units": "K"})
     if generator.random() < 0.5:
         source = source.assign_coords(
             lon=source.lon.copy(data=np.float32(source.lon % 360))
@@ -317,7 +317,7 @@ def test_files_with_the_same_time_step_are_refused(cluster, dataset_name, tmp_pa
         (["--memory", "1MiB"], "at least 256"),
         (["--valid-range", "packed"], "stored, unpacked, ignore"),
         (["--standard-name", "sst"], "expected VARIABLE=NAME"),
-        (["--standard-name", "salinity="], "'salinity'; valid variables: sst, quality, wind"),
+        (["--standard-name", "salinity="], "'salinity'; valid variables: lat, lon, quality, sst"),
     ],
 )
 def test_invalid_argument_is_refused(cluster, dataset_name, tmp_path, arguments, cause):

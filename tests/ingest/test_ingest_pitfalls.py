@@ -146,7 +146,7 @@ def test_p8_range_in_unpacked_units_needs_the_override(ingest_values):
     stored = np.int16([-301, -300, 300, 4500, 4501])
     packing = {"scale_factor": np.float32(0.01), "add_offset": np.float32(273.15)}
     attributes = {**packing, "valid_range": np.float32([270.15, 318.15])}
-    with pytest.raises(RuntimeError, match="ambiguous; pass --valid-range"):
+    with pytest.raises(RuntimeError, match="v=stored .*v=ignore .*v=unpacked"):
         ingest_values(stored, attributes)
     for mode, expected in (
         ("unpacked", [0, 1, 1, 1, 0]),

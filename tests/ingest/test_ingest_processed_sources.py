@@ -23,11 +23,6 @@ SHORT_CDO_MEANS = [
 ]
 
 
-def make_failing_case(reason, *values):
-    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-    return pytest.param(*values, marks=mark)
-
-
 @pytest.mark.parametrize(
     ("calendar", "bounds_calendar", "first_day", "february_days"),
     [
@@ -59,19 +54,7 @@ def test_time_bounds_have_their_own_calendar(
         (np.arange(6, dtype="i1"), [5, 4.5, 0], [5, 4.5, 0]),
         (np.arange(6, dtype="i1"), [4.5, 3.5], [4.5, 3.5]),
         (np.int8([1, 2, 4, 8]), [8, 6.5], [8, 6.5]),
-        (np.float32([0, 254]), [254, 0.5], [np.nan, 0.5]),
-        make_failing_case(
-            "TK2: sparse categories resemble sentinels",
-            np.int8([10, 20, 30]),
-            [20, 12.5],
-            [20, 12.5],
-        ),
-        make_failing_case(
-            "TK2: an interpolation that overshoots the extreme flags makes them sentinels",
-            np.arange(6, dtype="i1"),
-            [5, 5.25, 4],
-            [5, 5.25, 4],
-        ),
+        (np.arange(6, dtype="i1"), [5, 5.25, 4], [5, 5.25, 4]),
     ],
 )
 def test_averaged_flag_variable_keeps_its_values(archive, flag_values, values, expected):
@@ -80,8 +63,19 @@ def test_averaged_flag_variable_keeps_its_values(archive, flag_values, values, e
 
 
 @pytest.mark.parametrize(
+    ("flag_values", "values"),
+    [(np.float32([0, 254]), [254, 0.5]), (np.int8([10, 20, 30]), [20, 12.5])],
+)
+def test_sparse_flags_may_be_categories_or_sentinels(archive, flag_values, values):
+    archive.write_values(np.float32(values), {"flag_values": flag_values})
+    categories, sentinels = archive.list_readings()
+    assert_array_equal(archive.load_values(*categories), values)
+    assert_array_equal(archive.load_values(*sentinels), [np.nan, values[1]])
+
+
+@pytest.mark.parametrize(
     ("lat", "expected_width"),
-    [([0.0, 2, 4], 2), ([0, 0.25, 0.5], 0.25), ([0.0, 1, 5], 1), ([0.0, 30, 50], 1)],
+    [([0.0, 2, 4], 2), ([0, 0.25, 0.5], 0.25), ([0.0, 1, 5], 1), ([0.0, 1, 2, 30], 1)],
 )
 def test_bounds_of_another_resolution_are_ignored(archive, lat, expected_width):
     source = make_source(lat=lat)[["wind"]]
@@ -113,9 +107,7 @@ def test_nat_is_missing(archive, zarr_format, dtype):
     [
         ("ymonmean", range(1, 13)),
         ("selmon,1 -ymonmean", [1]),
-        make_failing_case(
-            "TK5: only the history identifies a climatology", "--no_history ymonmean", range(1, 13)
-        ),
+        ("--no_history ymonmean", range(1, 13)),
     ],
 )
 def test_cdo_climatology_needs_nominal_dates(archive, operators, months):
@@ -137,31 +129,38 @@ def test_mean_of_consecutive_years_is_no_climatology(archive, operators):
 @pytest.mark.parametrize(
     ("start", "frequency", "operators", "expected_days"),
     [
-        ("2001-01-01", "D", "monmean", 365),
-        *(
-            make_failing_case("TK6, VK8: CDO's bounds may be exact", *case, 365)
-            for case in SHORT_CDO_MEANS
-        ),
         ("2001-01-01", "6h", "daymean -selhour,6,12", 365 / 4),
         ("2001-01-01", "3h", "daymean -selhour,3/21", 365 * 3 / 4),
         ("2001-01-01", "D", "yearmean -selmon,6/8", 91),
         ("2001-01-01", "D", "yearmean -seltimestep,1/339", 338),
     ],
 )
-def test_cdo_mean_lasts_its_period(archive, start, frequency, operators, expected_days):
+def test_cdo_selection_lasts_its_bounds(archive, start, frequency, operators, expected_days):
     write_cdo_result(archive, xr.date_range(start, "2001-12-31 23:59", freq=frequency), operators)
-    archive.ingest_files()
+    archive.ingest_files("--step-period", "bounds")
     bounds = np.array(archive.query_time_bounds(), "M8[s]").reshape(-1, 2)
     assert np.diff(bounds).sum() / np.timedelta64(1, "D") == expected_days
+    archive.query_values(DURATION_SUM)
+
+
+@pytest.mark.parametrize("operators", ["monmean", "selmon,1,3,12 -monmean"])
+def test_cdo_means_of_whole_months_have_durations(archive, operators):
+    write_cdo_result(archive, xr.date_range("2001-01-01", "2001-12-31"), f"{operators} -gtc,0")
+    archive.ingest_files()
+    assert archive.query_values(DURATION_SUM).v_sum.item() == (93 if "sel" in operators else 365)
 
 
 @pytest.mark.parametrize(("start", "frequency", "operators"), SHORT_CDO_MEANS)
-def test_warning_about_cdo_means_names_a_remedy(archive, start, frequency, operators):
+def test_durations_of_short_cdo_means_need_their_period(archive, start, frequency, operators):
     times = xr.date_range(start, "2003-12-31 23:59", freq=frequency)
     write_cdo_result(archive, times, f"{operators} -gtc,0")
-    assert "--attribute time:bounds=" in archive.ingest_files()
-    archive.ingest_files("--replace", "--yes", "--attribute", "time:bounds=")
-    assert_allclose(archive.query_values(DURATION_SUM).v_sum.item(), 3 * 365)
+    archive.ingest_files()
+    assert archive.query_values({"name": "reduce_time"}).v_mean.item() == 1
+    with pytest.raises(RuntimeError, match="--step-period"):
+        archive.query_values(DURATION_SUM)
+    for period in ["spacing", {"m": "month", "y": "year"}.get(operators[0], "day")]:
+        archive.ingest_files("--replace", "--yes", "--step-period", period)
+        assert_allclose(archive.query_values(DURATION_SUM).v_sum.item(), 3 * 365)
 
 
 def test_appended_cdo_means_keep_their_stated_bounds(archive):
@@ -181,9 +180,7 @@ def test_appended_cdo_means_keep_their_stated_bounds(archive):
         {"valid_range": np.float32([-700, 35000])},
         {"valid_range": np.float32([0, 50000])},
         {"valid_min": np.float32(0)},
-        make_failing_case(
-            "TK7: without a history, the range is trusted", {"valid_range": np.int16([-300, 6000])}
-        ),
+        {"valid_range": np.int16([-300, 6000])},
     ],
 )
 def test_range_from_before_packing_is_refused(archive, attributes):
@@ -232,16 +229,12 @@ def test_different_auxiliary_time_is_refused(archive, auxiliary_year, standard_n
 @pytest.mark.parametrize(
     ("values", "expected_widths"),
     [
-        make_failing_case("TK10: cells reach into gaps", [0.0, 1, 60, 61, 63, 64], [1] * 6),
         # A spacing of 1.25, rounded.
         ([0.0, 1, 2, 4, 5, 6, 7, 9, 10], [1, 1, 1.5, 1.5, 1, 1, 1.5, 1.5, 1]),
         ([0.0, 1, 2, 4, 6], [1, 1, 1.5, 2, 2]),
-        make_failing_case(
-            "TK10: an isolated cell reaches to the midpoints", [0.0, 1, 30, 60, 61], [1] * 5
-        ),
     ],
 )
-def test_dropped_cells_widen_no_neighbour(archive, axis, values, expected_widths):
+def test_irregular_cells_adjoin(archive, axis, values, expected_widths):
     archive.write_source(make_source(**{axis: values})[["wind"]])
     archive.ingest_files()
     assert_array_equal(np.diff(archive.query_values()[f"{axis}_bnds"]).ravel(), expected_widths)
@@ -276,25 +269,26 @@ def test_pentads_of_half_a_year_fill_their_months(archive):
     assert_allclose(result.v_sum.values.ravel(), [30, 31, 30, 31, 31, 30])
 
 
-def test_gap_without_bounds_causes_a_warning(archive):
-    archive.write_source(make_source(lat=[0.0, 1, 60, 61])[["wind"]])
-    assert "'lat' has no bounds and a gap from 1 to 60" in archive.ingest_files()
+@pytest.mark.parametrize("axis", ["lat", "lon"])
+@pytest.mark.parametrize("values", [[0.0, 1, 60, 61, 63, 64], [0.0, 1, 30, 60, 61], [0.0, 1, 3, 4]])
+def test_gap_without_bounds_is_dropped_cells_or_wide_ones(archive, axis, values):
+    archive.write_source(make_source(**{axis: values})[["wind"]])
+    dropped, wide = archive.list_readings()
+    archive.ingest_files(*dropped)
+    assert_array_equal(np.diff(archive.query_values()[f"{axis}_bnds"]), 1)
+    archive.ingest_files(*wide)
+    assert np.diff(archive.query_values()[f"{axis}_bnds"]).sum() == values[-1] + 1
 
 
-@pytest.mark.parametrize(
-    "applies_remedy", [True, make_failing_case("VK6: the cells may be a selection", False)]
-)
-def test_unevenly_subsampled_cells_adjoin(archive, applies_remedy):
+def test_detached_cells_are_a_selection_or_subsampled(archive):
     lat = [0.0, 2, 5, 7, 10]
     source = make_source(lat=lat)[["wind"]]
     source["lat_bnds"] = (("lat", "side"), np.add.outer(lat, [-0.5, 0.5]))
     source.lat.attrs["bounds"] = "lat_bnds"
     archive.write_source(source)
-    messages = archive.ingest_files()
-    if applies_remedy:
-        assert "--attribute lat:bounds=" in messages
-        archive.ingest_files("--replace", "--yes", "--attribute", "lat:bounds=")
-    assert np.diff(archive.query_values().lat_bnds).sum() == 12.5
+    for options, expected_degrees in zip(archive.list_readings(), [5, 12.5], strict=True):
+        archive.ingest_files(*options)
+        assert np.diff(archive.query_values().lat_bnds).sum() == expected_degrees
 
 
 @pytest.mark.parametrize("mode", [None, "stored", "ignore", "0:1000"])
@@ -307,7 +301,7 @@ def test_range_override_keeps_values_unsigned(archive, mode, scale, offset):
     assert_allclose(archive.load_values(*options), stored * scale + offset)
 
 
-@pytest.mark.parametrize("stride", [1, make_failing_case("TK7: few values may be sentinels", 10)])
+@pytest.mark.parametrize("stride", [1, 10])
 def test_contradicted_unsigned_range_needs_explicit_signedness(archive, stride):
     stored = np.int16(RAMP[::stride] * 60000 - 30000)
     archive.write_values(stored, {"valid_range": np.float32([0, 50000]), "scale_factor": 0.01})
@@ -320,30 +314,22 @@ def test_contradicted_unsigned_range_needs_explicit_signedness(archive, stride):
         assert_allclose(values, stored.view(dtype) * 0.01)
 
 
-@pytest.mark.parametrize("ncpdq_options", [[], ["-a", "time,lon,lat"]], ids=["repack", "reorder"])
-def test_range_from_before_repacking_is_refused(archive, ncpdq_options):
-    stored = np.int16(RAMP * 5000)
+def test_range_from_before_repacking_is_refused(archive):
+    stored = np.int16(RAMP * 4500)
     attributes = {"valid_range": np.int16([-300, 4500]), "scale_factor": 0.01, "add_offset": 0.0}
     path = archive.write_values(stored, attributes)
-    subprocess.run(["ncpdq", "-O", *ncpdq_options, path, path], check=True)
-    if ncpdq_options:
-        assert_allclose(archive.load_values(), np.where(stored > 4500, np.nan, stored * 0.01))
-    else:
-        archive.assert_refused("ncpdq", "--valid-range v=ignore")
-        assert_allclose(archive.load_values("--valid-range", "v=ignore"), stored * 0.01, atol=1e-3)
+    subprocess.run(["ncpdq", "-O", "--history", path, path], check=True)
+    archive.assert_refused("--valid-range v=ignore")
+    assert_allclose(archive.load_values("--valid-range", "v=ignore"), stored * 0.01, atol=1e-3)
 
 
-@pytest.mark.parametrize(
-    "is_stale", [False, make_failing_case("TK8: a minimum of 0 may be intended", True)]
-)
-def test_wide_integer_range_removes_negative_values(archive, is_stale):
+@pytest.mark.parametrize("valid_max", [1000, 65000])
+def test_wide_integer_range_may_remove_negative_values_on_purpose(archive, valid_max):
     values = RAMP * 65 - 5
-    archive.write_values(values, {"valid_range": np.int32([0, 65000 if is_stale else 1000])})
-    if is_stale:
-        archive.assert_refused("--valid-range v=ignore")
-    else:
-        assert "--valid-range v=ignore" in archive.ingest_files()
-        assert_array_equal(archive.query_values().v[0, 0], np.where(values < 0, np.nan, values))
+    archive.write_values(values, {"valid_range": np.int32([0, valid_max])})
+    intended, stale = archive.list_readings()
+    assert_array_equal(archive.load_values(*intended), np.where(values < 0, np.nan, values))
+    assert_array_equal(archive.load_values(*stale), values)
 
 
 def test_rounding_error_of_a_mean_keeps_flags(archive):
@@ -363,15 +349,15 @@ def test_split_climatology_is_refused(archive):
     archive.assert_refused("--attribute time:bounds=")
 
 
-@pytest.mark.parametrize("history", ["", "cdo runmean,36 -ymonsub a.nc -ymonmean a.nc b.nc"])
 @pytest.mark.parametrize("month_count", [13, 36])
-def test_trailing_means_are_no_climatology(archive, month_count, history):
+def test_trailing_means_resemble_a_climatology(archive, month_count):
     dates = xr.date_range("2001-01-01", periods=month_count + 12, freq="MS")
     edges = (dates - dates[0]).days.values
     ends = edges[month_count:]
     source = make_series(ends, bounds=np.c_[edges[:12], ends], units="days since 2001-01-01")
-    archive.write_source(source.assign_attrs(history=history))
-    assert "if the steps are a climatology" in archive.ingest_files()
+    archive.write_source(source)
+    archive.assert_refused("If the steps are a climatology", "--step-period bounds")
+    archive.ingest_files("--step-period", "bounds")
     assert archive.query_time_bounds()[:2] == ["2001-01-01", f"{dates[month_count]:%F}"]
 
 
@@ -396,7 +382,9 @@ def test_append_does_not_mix_calendars_of_bounds(archive, options):
     archive.ingest_files(*options)
     write_noleap_bounds(archive, [75.5, 106], [59, 90, 120], 1950, "b.nc")
     if options:
+        # A dataset of an earlier release has an empty profile.
         arguments = ["ingest", archive.dataset_name, archive.directory / "b.nc", "--append"]
+        arguments += ["--profile", "/dev/null"]
         result = archive.cluster.run(*arguments, check=False)
         assert result.returncode != 0
         assert "--replace" in result.stderr

@@ -366,22 +366,23 @@ def test_p42_temperature_differences_get_no_offset(ingest):
         "anomaly_source": {"units_metadata": "temperature: on_scale"},
     }
     variables = differences | temperatures | {"e": {"long_name": "SST after bias correction"}}
-    dataset = ingest(**{name: make_series(2, **metadata) for name, metadata in variables.items()})
+    values = {name: 2 if name in differences else 300 for name in variables}
+    dataset = ingest(**{name: make_series(values[name], **variables[name]) for name in variables})
 
     result = dataset.select(*differences, *temperatures).convert_units("degC").to_xarray()
     for name in differences | temperatures:
-        assert result[name].item() == pytest.approx(2 if name in differences else -271.15), name
+        assert result[name].item() == pytest.approx(2 if name in differences else 26.85), name
     assert_refused(dataset.select("e").convert_units("degC"), "set 'difference' to true or false")
-    assert_values(dataset.select("e").convert_units("degC", difference=False), "e", [-271.15])
+    assert_values(dataset.select("e").convert_units("degC", difference=False), "e", [26.85])
     for expression, expected in (
-        ("sst - sses_bias", -273.15),
-        ("(sst + d) / 2", -271.15),
+        ("sst - sses_bias", 24.85),
+        ("(sst + d) / 2", 26.85),
         ("abs(sst - d) + anom", 2),
     ):
         query = dataset.select("x").derive("x", expression, units="K")
         assert_values(query.convert_units("degC"), "x", [expected])
     sst = dataset.select("sst")
-    assert_values(sst.difference("sses_bias").convert_units("degC"), "sst_difference", [-273.15])
+    assert_values(sst.difference("sses_bias").convert_units("degC"), "sst_difference", [24.85])
     assert_refused(
         sst.reduce_time("sum", weights="duration").convert_units("degC day"), "must precede the sum"
     )

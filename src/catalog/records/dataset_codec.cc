@@ -2,9 +2,9 @@
 
 #include "base/bytes.h"
 #include "catalog/records/dataset.pb.h"
-#include "catalog/records/dataset_migration.h"
 #include "catalog/records/dataset_validation.h"
 #include "grid/metadata_corrections.h"
+#include "grid/name_conventions.h"
 #include "storage/shard_descriptor.h"
 
 namespace nearcut {
@@ -357,7 +357,10 @@ Result<Dataset> assemble_dataset_from_blobs(const std::string& name, std::int64_
     correct_time_axis(dataset.grid.calendar, *time);
   }
   if (header.format_version() < kFirstVersionWithMeaning) {
-    std::ranges::for_each(dataset.variables, migrate_variable_meaning);
+    std::ranges::for_each(dataset.variables, infer_variable_meaning);
+    if (std::ranges::count(dataset.variables, "quality_level", &DatasetVariable::name) > 0) {
+      dataset.quality_variable_name = "quality_level";
+    }
   }
   return dataset;
 }

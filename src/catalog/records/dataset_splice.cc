@@ -297,7 +297,7 @@ class Splicer {
     dataset = base_;
     truncate_dataset(dataset, result_.first_time_index);
     const auto time = std::make_shared<Axis>(*dataset.grid.time);
-    time->has_ambiguous_durations |= source_.grid.time->has_ambiguous_durations;
+    time->has_ambiguous_durations = source_.grid.time->has_ambiguous_durations;
     dataset.grid.time = time;
     for (const Segment& segment : segments_) {
       add_segment_extents(segment,

@@ -16,6 +16,7 @@ namespace nearcut {
 namespace {
 
 constexpr std::int64_t kMaxLayoutLength = std::int64_t{1} << 30;
+constexpr std::size_t kMaxSourceProfileBytes = std::size_t{1} << 20;
 /// Keeps segment ids and byte counts far from overflow.
 constexpr double kMaxCellCount = 1e17;
 
@@ -277,6 +278,11 @@ Status validate_dataset_name(std::string_view name) {
 
 Status validate_dataset(const Dataset& dataset) {
   NEARCUT_RETURN_IF_ERROR(validate_dataset_name(dataset.name));
+  if (dataset.source_profile.size() > kMaxSourceProfileBytes) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the source profile has {} bytes; the limit is {}",
+                      dataset.source_profile.size(), kMaxSourceProfileBytes);
+  }
   NEARCUT_RETURN_IF_ERROR(validate_grid(dataset.grid));
   NEARCUT_RETURN_IF_ERROR(validate_variables(dataset));
   NEARCUT_RETURN_IF_ERROR(validate_extents(dataset));

@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "base/log.h"
-#include "catalog/records/dataset_migration.h"
 #include "sources/series/chunk_traversal.h"
 #include "sources/series/source_paths.h"
 #include "storage/segment_layout.h"
@@ -100,17 +99,18 @@ class LocalReader final : public RegionReader {
 
 Result<LocalDataset> read_local_dataset(const std::string& name,
                                         const std::vector<std::string>& path_arguments,
-                                        const CfOptions& options,
+                                        const SeriesOptions& options,
                                         const std::optional<BlockShape>& segment_shape) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto paths, find_source_paths(path_arguments));
+  std::vector<std::string> warnings;
+  NEARCUT_ASSIGN_OR_RETURN(const auto paths, find_source_paths(path_arguments, warnings));
   NEARCUT_ASSIGN_OR_RETURN(SourceSeries series, scan_source_series(paths, options));
-  for (const std::string& warning : series.warnings) {
+  std::ranges::copy(series.warnings, std::back_inserter(warnings));
+  for (const std::string& warning : warnings) {
     log_warning("{}", warning);
   }
   Dataset& dataset = series.dataset;
   dataset.name = name;
   dataset.version = 1;
-  std::ranges::for_each(dataset.variables, migrate_variable_meaning);
   NEARCUT_ASSIGN_OR_RETURN(dataset.layout,
                            choose_segment_layout(dataset.grid, dataset.variables, segment_shape));
   LocalDataset local{std::make_shared<Dataset>(dataset)};

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "sources/cf/cf_file.h"
+#include "sources/series/source_series.h"
 #include "stream/region_reader.h"
 
 namespace nearcut {
@@ -19,7 +19,7 @@ struct LocalDataset {
 /// `path_arguments` are those of find_source_paths().
 [[nodiscard]] Result<LocalDataset> read_local_dataset(
     const std::string& name, const std::vector<std::string>& path_arguments,
-    const CfOptions& options, const std::optional<BlockShape>& segment_shape);
+    const SeriesOptions& options, const std::optional<BlockShape>& segment_shape);
 
 /// Both arguments must outlive the reader.
 [[nodiscard]] std::unique_ptr<RegionReader> create_local_reader(const LocalDataset& local,

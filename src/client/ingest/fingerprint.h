@@ -6,8 +6,8 @@
 
 namespace nearcut {
 
-/// Returns IngestRequest::fingerprint: the signatures of the files, and the options that decide how
-/// they are read. Does not depend on the order or the directories of the files, which may differ
+/// Returns IngestRequest::fingerprint: the signatures of the files.
+/// Does not depend on the order or the directories of the files, which may differ
 /// between hosts.
 [[nodiscard]] std::string compute_fingerprint(const SourceSeries& series);
 

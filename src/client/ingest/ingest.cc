@@ -5,14 +5,13 @@
 #include "base/processors.h"
 #include "base/text.h"
 #include "catalog/records/data_transactions.h"
-#include "catalog/records/dataset_migration.h"
 #include "catalog/records/dataset_validation.h"
 #include "catalog/records/ingest_parts.h"
 #include "client/ingest/fingerprint.h"
 #include "client/ingest/overlap_check.h"
 #include "client/ingest/segment_upload.h"
+#include "client/ingest/source_scan.h"
 #include "grid/step_copying.h"
-#include "sources/series/source_paths.h"
 #include "sources/series/step_selection.h"
 #include "storage/segment_layout.h"
 
@@ -102,6 +101,15 @@ tl::unexpected<Error> make_missing_shards_error(std::int64_t shard_count,
                     join_names(outdated_parts));
 }
 
+/// Returns whether queries interpret the values and the time bounds of both versions alike.
+bool have_same_meaning(const Dataset& left, const Dataset& right) {
+  const auto get_meaning = [](const DatasetVariable& variable) {
+    return std::pair(variable.kind, variable.scale);
+  };
+  return left.grid.time->has_ambiguous_durations == right.grid.time->has_ambiguous_durations &&
+         std::ranges::equal(left.variables, right.variables, {}, get_meaning, get_meaning);
+}
+
 class SourceIngest {
  public:
   /// `paths` is empty at first. It outlasts a restart, because standard input is read only once.
@@ -110,7 +118,7 @@ class SourceIngest {
       : connection_(connection),
         options_(options),
         paths_(std::move(paths)),
-        is_change_(options.mode != IngestMode::create && options.mode != IngestMode::replace) {}
+        is_change_(is_change_mode(options.mode)) {}
 
   Result<IngestSummary> run_ingest(int try_count = 1) {
     NEARCUT_RETURN_IF_ERROR(validate_dataset_name(options_.dataset_name));
@@ -171,7 +179,8 @@ class SourceIngest {
         .fingerprint = compute_fingerprint(series_),
         .confirm_replacement = options_.confirm_replacement,
         .is_variable_kept = series_.is_variable_kept,
-        .has_all_variables = !is_change_ && options_.cf_options.variable_names.empty()};
+        .has_all_variables =
+            !is_change_ && options_.series_options.cf_options.variable_names.empty()};
     if (summary_.replaced_step_count > 0) {
       request.may_discard_data = true;
       request.confirm_replacement =
@@ -180,50 +189,13 @@ class SourceIngest {
     return request;
   }
 
-  /// A dataset that was created without --variables gets every variable of its later files.
-  Result<bool> should_load_new_variables() {
-    if (series_.unloaded_names.empty()) {
-      return false;
-    }
-    NEARCUT_ASSIGN_OR_RETURN(const Json listing,
-                             fetch_version_listing(connection_, options_.dataset_name));
-    const Json& versions = listing.at("versions");
-    if (!versions.empty() && versions.back().value("has_all_variables", false)) {
-      return true;
-    }
-    series_.warnings.push_back(
-        fmt::format("these variables are not loaded, because the dataset lacks them; to add them, "
-                    "list them with its other variables in --variables: {}",
-                    join_names({series_.unloaded_names.begin(), series_.unloaded_names.end()})));
-    return false;
-  }
-
-  Status scan_sources(const std::optional<ExistingDataset>& existing_dataset) {
+  Status scan_sources(const std::optional<Dataset>& existing) {
     if (paths_.empty()) {
-      NEARCUT_ASSIGN_OR_RETURN(paths_, find_source_paths(options_.path_arguments));
+      NEARCUT_ASSIGN_OR_RETURN(paths_, find_ingest_paths(options_));
     }
-    const auto report_progress = [&](std::size_t scanned_count) {
-      options_.report_progress(
-          static_cast<double>(scanned_count) / static_cast<double>(paths_.size()),
-          fmt::format("checking file {} of {}", scanned_count, paths_.size()));
-    };
-    CfOptions cf_options = options_.cf_options;
-    for (const auto& [variable_name, standard_name] : options_.standard_names) {
-      cf_options.replaced_standard_names.push_back(variable_name);
-    }
-    NEARCUT_ASSIGN_OR_RETURN(
-        series_, scan_source_series(paths_, cf_options, existing_dataset, report_progress));
-    NEARCUT_ASSIGN_OR_RETURN(const bool should_scan_again, should_load_new_variables());
-    if (should_scan_again) {
-      cf_options = series_.options;
-      std::ranges::copy(series_.unloaded_names, std::back_inserter(cf_options.variable_names));
-      NEARCUT_ASSIGN_OR_RETURN(
-          series_, scan_source_series(paths_, cf_options, existing_dataset, report_progress));
-    }
-    if (series_.skipped_file_error) {
-      return tl::make_unexpected(*series_.skipped_file_error);
-    }
-    std::ranges::for_each(series_.warnings, options_.report_warning);
+    NEARCUT_ASSIGN_OR_RETURN(series_,
+                             existing ? scan_added_sources(connection_, options_, paths_, *existing)
+                                      : scan_new_sources(options_, paths_));
     plan_ = plan_ingest_resources(options_.memory_bytes, count_usable_processors(),
                                   series_.max_chunk_bytes);
     plan_.reader_count = std::min<std::size_t>(
@@ -232,26 +204,6 @@ class SourceIngest {
     summary_.new_step_count = std::ranges::count(series_.is_step_stored, false);
     for (const DatasetVariable& variable : series_.dataset.variables) {
       summary_.variable_names.push_back(variable.name);
-    }
-    NEARCUT_RETURN_IF_ERROR(replace_standard_names());
-    std::ranges::for_each(series_.dataset.variables, migrate_variable_meaning);
-    return {};
-  }
-
-  Status replace_standard_names() {
-    for (const auto& [variable_name, standard_name] : options_.standard_names) {
-      const std::optional<std::size_t> index = find_name(summary_.variable_names, variable_name);
-      if (!index) {
-        return make_error(ErrorCode::invalid_argument,
-                          "--standard-name has the unknown variable '{}'; valid variables: {}",
-                          variable_name, join_names(summary_.variable_names));
-      }
-      Attributes& attributes = series_.dataset.variables[*index].attributes;
-      if (standard_name.empty()) {
-        attributes.erase("standard_name");
-      } else {
-        attributes["standard_name"] = standard_name;
-      }
     }
     return {};
   }
@@ -267,7 +219,6 @@ class SourceIngest {
     }
     NEARCUT_RETURN_IF_ERROR(scan_sources(std::nullopt));
     Dataset& dataset = series_.dataset;
-    dataset.name = options_.dataset_name;
     NEARCUT_ASSIGN_OR_RETURN(const std::size_t max_segment_bytes,
                              choose_max_segment_bytes(connection_));
     NEARCUT_ASSIGN_OR_RETURN(dataset.layout,
@@ -277,7 +228,7 @@ class SourceIngest {
   }
 
   Status prepare_change() {
-    NEARCUT_ASSIGN_OR_RETURN(Dataset existing,
+    NEARCUT_ASSIGN_OR_RETURN(const Dataset existing,
                              fetch_dataset_suffix(connection_, options_.dataset_name));
     if (!existing.grid.time->is_dimension) {
       return make_error(ErrorCode::invalid_argument, "dataset '{}' has no time axis to append to",
@@ -294,14 +245,16 @@ class SourceIngest {
                           shape.time, shape.lat, shape.lon, existing.name);
       }
     }
-    const auto load_all_steps = [this, version = existing.version] {
-      return fetch_dataset(connection_, options_.dataset_name, version);
-    };
-    NEARCUT_RETURN_IF_ERROR(scan_sources(ExistingDataset{std::move(existing), load_all_steps}));
+    NEARCUT_RETURN_IF_ERROR(scan_sources(existing));
     is_step_selected_ = series_.is_step_stored;
     is_step_selected_.flip();
     NEARCUT_RETURN_IF_ERROR(check_append_order());
-    NEARCUT_RETURN_IF_ERROR(check_existing_steps());
+    NEARCUT_RETURN_IF_ERROR(check_existing_steps(existing));
+    if (summary_.new_step_count + summary_.replaced_step_count == 0 &&
+        (series_.dataset.source_profile != existing.source_profile ||
+         !have_same_meaning(existing, series_.dataset))) {
+      options_.report_warning("no time step changes, so the source profile is not stored");
+    }
     select_series_steps(series_, is_step_selected_);
     return {};
   }
@@ -328,7 +281,7 @@ class SourceIngest {
   }
 
   /// Counts the steps that both the sources and the dataset have, and compares their values.
-  Status check_existing_steps() {
+  Status check_existing_steps(const Dataset& existing) {
     std::vector<IndexRange> overlaps;
     for (std::int64_t index = 0; index < std::ssize(series_.is_step_stored); ++index) {
       if (series_.is_step_stored[index] && find_step_file(series_, index) != kNoSourceFile) {
@@ -342,6 +295,12 @@ class SourceIngest {
       } else if (options_.mode == IngestMode::update) {
         NEARCUT_RETURN_IF_ERROR(select_changed_steps(overlap));
       }
+    }
+    // Only a version can hold another meaning, and every version writes a step.
+    if (options_.mode == IngestMode::update && !overlaps.empty() &&
+        std::ranges::count(is_step_selected_, true) == 0 &&
+        !have_same_meaning(existing, series_.dataset)) {
+      is_step_selected_[overlaps.back().end - 1] = true;
     }
     summary_.replaced_step_count =
         std::ranges::count(is_step_selected_, true) - summary_.new_step_count;

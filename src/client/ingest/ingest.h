@@ -3,14 +3,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "client/connection.h"
-#include "sources/cf/cf_file.h"
+#include "sources/series/source_series.h"
 
 namespace nearcut {
 
@@ -27,14 +26,16 @@ enum class IngestMode : std::uint8_t {
   update,
 };
 
+[[nodiscard]] inline bool is_change_mode(IngestMode mode) {
+  return mode != IngestMode::create && mode != IngestMode::replace;
+}
+
 struct IngestOptions {
   std::string dataset_name;
   /// The arguments of find_source_paths().
   std::vector<std::string> path_arguments;
   IngestMode mode = IngestMode::create;
-  CfOptions cf_options;
-  /// Replaces the attribute standard_name of these variables. An empty value removes it.
-  std::map<std::string, std::string> standard_names;
+  SeriesOptions series_options;
   std::optional<BlockShape> segment_shape;
   std::size_t memory_bytes = kGibibyte;
   /// The most threads that read at once. The default is one per processor.

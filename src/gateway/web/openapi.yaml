@@ -308,6 +308,20 @@ paths:
       responses: &empty_responses
         "204": {description: Success}
         default: *error
+  /v1/datasets/{dataset}/profile:
+    get:
+      operationId: showSourceProfile
+      tags: [Datasets]
+      summary: Return the source profile, by which ingest reads the dataset's files, as TOML
+      x-role: read
+      parameters: [*dataset, *version]
+      responses:
+        "200":
+          description: The profile
+          content:
+            application/json:
+              schema: {type: object, properties: {version: *count, profile: *text}}
+        default: *error
   /v1/datasets/{dataset}/segments/{segment_id}:
     get:
       operationId: locateSegment
@@ -1034,7 +1048,12 @@ components:
           type: object
           additionalProperties:
             type: object
-            properties: {stored_dtype: *dtype, is_flag: *flag, attributes: *attributes}
+            properties:
+              stored_dtype: *dtype
+              is_flag: *flag
+              kind: {enum: [quantity, flag, count, direction]}
+              scale: {enum: [absolute, difference, unknown]}
+              attributes: *attributes
         segment_shape: *counts
         segment_step_counts: *counts
         chunk_shape: *counts

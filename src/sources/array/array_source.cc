@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "base/text.h"
 
@@ -124,28 +125,47 @@ Result<std::vector<double>> read_array_values(const SourceArray& array) {
   return values;
 }
 
-Result<bool> contains_value(const SourceArray& array,
-                            const std::function<bool(double)>& predicate) {
-  return contains_row(array, [&](const ArrayIndices&, std::span<const double> row) {
-    return std::ranges::any_of(row, std::cref(predicate));
-  });
-}
-
-Result<bool> contains_row(const SourceArray& array, const RowPredicate& predicate) {
-  NEARCUT_RETURN_IF_ERROR(array.chunk_reader);
+Result<bool> contains_chunk(const SourceArray& array,
+                            const std::function<Result<bool>(const ArrayIndices&)>& predicate,
+                            std::int64_t max_value_count) {
   ArrayIndices chunk_counts;
   std::ranges::transform(
       array.shape, array.chunk_shape, std::back_inserter(chunk_counts),
       [](std::int64_t size, std::int64_t extent) { return (size + extent - 1) / extent; });
+  const std::int64_t chunk_count = count_elements(chunk_counts);
+  const std::int64_t visited_count =
+      std::clamp<std::int64_t>(max_value_count / count_elements(array.chunk_shape), 1, chunk_count);
+  // A stride without a common divisor varies the position along every dimension.
+  std::int64_t stride = chunk_count / visited_count;
+  while (std::gcd(stride, chunk_count) > 1) {
+    ++stride;
+  }
   ArrayIndices position(array.shape.size());
-  SourceChunk chunk;
-  for (bool has_chunk = true; has_chunk; has_chunk = advance_indices(chunk_counts, position)) {
-    NEARCUT_RETURN_IF_ERROR((*array.chunk_reader)(position, chunk));
-    if (contains_chunk_row(array, position, chunk, predicate)) {
+  for (std::int64_t index = 0; index < visited_count; ++index) {
+    std::int64_t remainder = (stride / 2 + index * stride) % chunk_count;
+    for (std::size_t dimension = position.size(); dimension-- > 0;) {
+      position[dimension] = remainder % chunk_counts[dimension];
+      remainder /= chunk_counts[dimension];
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const bool is_found, predicate(position));
+    if (is_found) {
       return true;
     }
   }
   return false;
+}
+
+Result<bool> contains_row(const SourceArray& array, const RowPredicate& predicate,
+                          std::int64_t max_value_count) {
+  NEARCUT_RETURN_IF_ERROR(array.chunk_reader);
+  SourceChunk chunk;
+  return contains_chunk(
+      array,
+      [&](const ArrayIndices& position) -> Result<bool> {
+        NEARCUT_RETURN_IF_ERROR((*array.chunk_reader)(position, chunk));
+        return contains_chunk_row(array, position, chunk, predicate);
+      },
+      max_value_count);
 }
 
 void reinterpret_array(DataType type, SourceArray& array) {

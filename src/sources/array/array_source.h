@@ -55,12 +55,18 @@ struct SourceArray {
   /// The value of cells that were never written, if the format treats it as missing. A value
   /// of 0 may be Zarr's default instead of a choice of the producer.
   std::optional<ExactNumber> default_fill_value;
+  /// True if the format defines `default_fill_value` only as the value of unwritten cells, as Zarr
+  /// v3 and HDF5 do. It may then be a measurement too.
+  bool is_default_fill_value_implied = false;
   /// An error if the array's type or encoding is not supported.
   Result<SourceChunkReader> chunk_reader;
   /// Returns whether the file has fewer records of the array than `shape` states. Their cells are
   /// read as `absent_record_value`. Empty if the format rules that out.
   std::function<Result<bool>()> has_absent_records;
   ExactNumber absent_record_value = 0;
+  /// Returns the key of the chunk at a position if the store lacks it, or else "". Its cells are
+  /// read as `absent_record_value`. Only for Zarr.
+  std::function<std::string(const ArrayIndices& position)> find_absent_chunk;
   /// The name within its group, without a prefix or a renaming.
   std::string local_name;
   /// The SourceGroup::path of its group, followed by those of the groups that repeat it.
@@ -96,13 +102,16 @@ struct ArraySource {
 /// Receives consecutive values along the last dimension, and the indices of the first.
 using RowPredicate = std::function<bool(const ArrayIndices& indices, std::span<const double> row)>;
 
-/// Like contains_value(), for the rows of each chunk.
-[[nodiscard]] Result<bool> contains_row(const SourceArray& array, const RowPredicate& predicate);
-
-/// Returns whether any stored value of `array` satisfies `predicate`. Reads one chunk at a time.
+/// Returns whether `predicate` holds for the position of a chunk of `array`. If the array has over
+/// `max_value_count` values, only chunks with about that many are tried, which are spread over it.
 /// Requires at least one dimension, and no dimension of size 0.
-[[nodiscard]] Result<bool> contains_value(const SourceArray& array,
-                                          const std::function<bool(double)>& predicate);
+[[nodiscard]] Result<bool> contains_chunk(
+    const SourceArray& array, const std::function<Result<bool>(const ArrayIndices&)>& predicate,
+    std::int64_t max_value_count = INT64_MAX);
+
+/// Like contains_chunk(), for the rows of each chunk. Reads one chunk at a time.
+[[nodiscard]] Result<bool> contains_row(const SourceArray& array, const RowPredicate& predicate,
+                                        std::int64_t max_value_count = INT64_MAX);
 
 /// Makes `array` read its bits as `type`, an integer type of the same width.
 void reinterpret_array(DataType type, SourceArray& array);

@@ -1,8 +1,12 @@
 #include "sources/array/hdf5_chunks.h"
 
+#include <fcntl.h>
 #include <hdf5.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <deque>
 
 #include "sources/array/library_call_guard.h"
@@ -158,6 +162,9 @@ class Hdf5Variable : public std::enable_shared_from_this<Hdf5Variable> {
         H5Tget_size(type.get_id()) != get_element_bytes(encoding_.type)) {
       return make_read_error();
     }
+    if (H5Pget_layout(properties.get_id()) == H5D_VIRTUAL) {
+      NEARCUT_RETURN_IF_ERROR(check_virtual_sources(properties, space));
+    }
     written_shape_.resize(shape_.size());
     H5Sget_simple_extent_dims(space.get_id(), written_shape_.data(), nullptr);
     encoding_.is_big_endian = H5Tget_order(type.get_id()) == H5T_ORDER_BE;
@@ -174,6 +181,50 @@ class Hdf5Variable : public std::enable_shared_from_this<Hdf5Variable> {
     dataset_ = std::move(dataset);
     register_open_dataset();
     return {};
+  }
+
+  /// HDF5 reads the cells of an absent source, and those without one, as the fill value or as 0.
+  Status check_virtual_sources(const Hdf5Handle& properties, const Hdf5Handle& space) const {
+    std::size_t source_count = 0;
+    H5Pget_virtual_count(properties.get_id(), &source_count);
+    hssize_t mapped_count = 0;
+    for (std::size_t index = 0; index < source_count; ++index) {
+      std::array<char, PATH_MAX> file_name{};
+      std::array<char, PATH_MAX> dataset_name{};
+      H5Pget_virtual_filename(properties.get_id(), index, file_name.data(), file_name.size());
+      H5Pget_virtual_dsetname(properties.get_id(), index, dataset_name.data(), dataset_name.size());
+      if (!has_virtual_source(file_name.data(), dataset_name.data())) {
+        return make_error(ErrorCode::data_loss,
+                          "variable '{}' is a virtual dataset, whose source '{}' in '{}' is absent",
+                          name_, dataset_name.data(), file_name.data());
+      }
+      const Hdf5Handle mapped_space(H5Pget_virtual_vspace(properties.get_id(), index));
+      mapped_count += H5Sget_select_npoints(mapped_space.get_id());
+    }
+    double fill_value = 0;
+    H5Pget_fill_value(properties.get_id(), H5T_NATIVE_DOUBLE, &fill_value);
+    if (fill_value == 0 && mapped_count < H5Sget_simple_extent_npoints(space.get_id())) {
+      return make_error(ErrorCode::invalid_argument,
+                        "variable '{}' is a virtual dataset without a fill value, and some cells "
+                        "have no source; ingest its source files instead",
+                        name_);
+    }
+    return {};
+  }
+
+  /// Tries the paths in the order of HDF5, which reads the first file that it can open.
+  bool has_virtual_source(const std::filesystem::path& file_name, const char* dataset_name) const {
+    const std::filesystem::path relative =
+        file_name.is_absolute() ? file_name.filename() : file_name;
+    const std::filesystem::path directory = path_.parent_path();
+    for (const auto& path :
+         {file_name == "." ? path_ : directory / file_name, directory / relative, relative}) {
+      const Hdf5Handle file(H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+      if (file.get_id() >= 0) {
+        return H5Oexists_by_name(file.get_id(), dataset_name, H5P_DEFAULT) > 0;
+      }
+    }
+    return false;
   }
 
   /// Closes the oldest dataset of the process beyond kMaxOpenDatasetCount. Its next read reopens
@@ -230,6 +281,17 @@ class Hdf5Variable : public std::enable_shared_from_this<Hdf5Variable> {
 
 }  // namespace
 
+Status check_descriptor_limit() {
+  const int descriptor = ::open("/", O_PATH | O_CLOEXEC);
+  if (descriptor >= 0) {
+    ::close(descriptor);
+  } else if (errno == EMFILE || errno == ENFILE) {
+    return make_error(ErrorCode::resource_exhausted,
+                      "too many open files; raise the limit with `ulimit -n 1024`");
+  }
+  return {};
+}
+
 Result<std::shared_ptr<const Hdf5Handle>> open_hdf5_file(const std::filesystem::path& path) {
   const auto lock = lock_hdf5_library();
   const Hdf5Handle properties(H5Pcreate(H5P_FILE_ACCESS));
@@ -243,6 +305,7 @@ Result<std::shared_ptr<const Hdf5Handle>> open_hdf5_file(const std::filesystem::
   auto file = std::make_shared<const Hdf5Handle>(
       H5Fopen(path.c_str(), H5F_ACC_RDONLY, properties.get_id()));
   if (file->get_id() < 0) {
+    NEARCUT_RETURN_IF_ERROR(check_descriptor_limit());
     return make_error(ErrorCode::data_loss,
                       "HDF5 cannot open the file: it is truncated, corrupt or locked by a writer");
   }

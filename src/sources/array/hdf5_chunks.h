@@ -10,6 +10,10 @@ namespace nearcut {
 
 class Hdf5Handle;
 
+/// HDF5 reports every failure to open a file alike. Returns ErrorCode::resource_exhausted if the
+/// process can open no further file.
+[[nodiscard]] Status check_descriptor_limit();
+
 [[nodiscard]] Result<std::shared_ptr<const Hdf5Handle>> open_hdf5_file(
     const std::filesystem::path& path);
 

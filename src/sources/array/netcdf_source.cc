@@ -56,6 +56,18 @@ FileSignature read_signature(const File& file) {
   return {.description = file.get_size() == 0U ? "empty" : "not in NetCDF-3 or NetCDF-4 format"};
 }
 
+/// HDF5's signature may follow a user block of 512 bytes times a power of two.
+bool has_user_block(const File& file) {
+  constexpr std::string_view kSignature = "\211HDF\r\n\32\n";
+  std::array<std::byte, kSignature.size()> bytes{};
+  for (std::uint64_t offset = 512; file.read_at(offset, bytes); offset *= 2) {
+    if (as_string_view(bytes) == kSignature) {
+      return true;
+    }
+  }
+  return false;
+}
+
 struct NetcdfType {
   nc_type id;
   DataType type;
@@ -106,6 +118,11 @@ class MetadataReader {
   ~MetadataReader() { NEARCUT_CALL_NETCDF(nc_close, file_id_); }
 
   Result<std::vector<SourceGroup>> read_all_groups() {
+    if (path_.string().find('\\') != std::string::npos) {
+      return make_error(ErrorCode::invalid_argument,
+                        "libnetcdf reads a backslash in a path as a slash; rename the file, or "
+                        "ingest a link to it");
+    }
     NEARCUT_RETURN_IF_ERROR(open_values());
     // libnetcdf would take some relative paths for URLs.
     NEARCUT_RETURN_IF_ERROR(
@@ -119,6 +136,9 @@ class MetadataReader {
   using Name = std::array<char, NC_MAX_NAME + 1>;
 
   Status check_status(int status) const {
+    if (status != NC_NOERR) {
+      NEARCUT_RETURN_IF_ERROR(check_descriptor_limit());
+    }
     if (status == NC_EHDFERR) {
       return make_error(ErrorCode::data_loss,
                         "HDF5 cannot read the metadata: the file is truncated or corrupt");
@@ -128,7 +148,10 @@ class MetadataReader {
 
   Status open_values() {
     NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path_, O_RDONLY | O_NONBLOCK));
-    const FileSignature signature = read_signature(file);
+    FileSignature signature = read_signature(file);
+    if (signature.format == FileFormat::other && has_user_block(file)) {
+      signature.format = FileFormat::hdf5;
+    }
     if (signature.format == FileFormat::other) {
       return make_error(ErrorCode::invalid_argument, "the file is {}", signature.description);
     }
@@ -289,6 +312,21 @@ class MetadataReader {
     return labels;
   }
 
+  /// Writers other than libnetcdf state a fill value only as a property of the HDF5 dataset.
+  Status read_fill_property(int variable_id, SourceArray& array) const {
+    return visit_data_type(array.type, [&]<typename T>(T value) -> Status {
+      int has_no_fill = 0;
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_inq_var_fill, group_id_, variable_id, &has_no_fill, &value)));
+      if (has_no_fill == 0 && value != 0 && value != array.absent_record_value) {
+        array.absent_record_value = value;
+        array.default_fill_value = value;
+        array.is_default_fill_value_implied = true;
+      }
+      return {};
+    });
+  }
+
   Result<SourceArray> read_variable(int variable_id) const {
     Name name{};
     nc_type type_id = NC_NAT;
@@ -318,6 +356,9 @@ class MetadataReader {
     // Byte types have no value to spare.
     if (get_element_bytes(array.type) > 1 && !array.attributes.contains("_FillValue")) {
       array.default_fill_value = type->default_fill_value;
+    }
+    if (hdf5_group_ && !array.attributes.contains("_FillValue")) {
+      NEARCUT_RETURN_IF_ERROR(read_fill_property(variable_id, array));
     }
     array.chunk_reader = make_chunk_reader(variable_id, array);
     return array;

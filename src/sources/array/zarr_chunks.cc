@@ -39,6 +39,37 @@ class ZarrArrayReader {
   explicit ZarrArrayReader(ZarrChunkLayout layout) : layout_(std::move(layout)) {}
 
   Status read_chunk(const ArrayIndices& storage_position, SourceChunk& chunk) {
+    const auto [key, index_in_shard] = find_key(storage_position);
+    chunk.set_object_path(layout_.array_directory / key);
+    const Status status = open_chunk(key, index_in_shard).and_then([&](const StoredChunk& stored) {
+      return read_stored_range(stored.file, stored.range, layout_.encoding, chunk);
+    });
+    if (!status && status.error().code == ErrorCode::not_found) {
+      chunk.fill_elements(layout_.encoding, layout_.fill_value);
+      return {};
+    }
+    return status
+               ? status
+               : make_error(status.error().code, "chunk key '{}': {}", key, status.error().message);
+  }
+
+  std::string find_absent_chunk(const ArrayIndices& storage_position) {
+    const auto [key, index_in_shard] = find_key(storage_position);
+    const Result<StoredChunk> stored = open_chunk(key, index_in_shard);
+    // read_chunk() reports every other error.
+    return !stored && stored.error().code == ErrorCode::not_found ? key : "";
+  }
+
+ private:
+  using ShardIndex = std::vector<StoredRange>;
+
+  struct StoredChunk {
+    File file;
+    StoredRange range;
+  };
+
+  /// Returns the key of the object that holds a chunk, and the chunk's index within a shard.
+  std::pair<std::string, std::int64_t> find_key(const ArrayIndices& storage_position) const {
     ArrayIndices position(storage_position.size());
     for (std::size_t dimension = 0; dimension < position.size(); ++dimension) {
       position[layout_.dimension_order[dimension]] = storage_position[dimension];
@@ -50,23 +81,8 @@ class ZarrArrayReader {
       index_in_shard = index_in_shard * chunk_count + position[dimension] % chunk_count;
       position[dimension] /= chunk_count;
     }
-    const std::string key = format_key(position);
-    chunk.set_object_path(layout_.array_directory / key);
-    const Status status = read_object(key, index_in_shard, chunk);
-    if (!status && status.error().code == ErrorCode::not_found) {
-      if (is_dangling_link(layout_.array_directory / key)) {
-        return make_error(ErrorCode::data_loss, "chunk key '{}' is a link to an absent file", key);
-      }
-      chunk.fill_elements(layout_.encoding, layout_.fill_value);
-      return {};
-    }
-    return status
-               ? status
-               : make_error(status.error().code, "chunk key '{}': {}", key, status.error().message);
+    return {format_key(position), index_in_shard};
   }
-
- private:
-  using ShardIndex = std::vector<StoredRange>;
 
   std::string format_key(const ArrayIndices& position) const {
     std::string key(layout_.has_key_prefix ? "c" : "");
@@ -77,8 +93,13 @@ class ZarrArrayReader {
   }
 
   /// Returns ErrorCode::not_found for an absent chunk.
-  Status read_object(const std::string& key, std::int64_t index_in_shard, SourceChunk& chunk) {
-    NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(layout_.array_directory / key, O_RDONLY));
+  Result<StoredChunk> open_chunk(const std::string& key, std::int64_t index_in_shard) {
+    const std::filesystem::path path = layout_.array_directory / key;
+    Result<File> opened = File::open(path, O_RDONLY);
+    if (!opened && is_dangling_link(path)) {
+      return make_error(ErrorCode::data_loss, "'{}' is a link to an absent file", key);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(File file, std::move(opened));
     NEARCUT_ASSIGN_OR_RETURN(const std::int64_t file_bytes, file.get_size());
     StoredRange range{0, file_bytes};
     if (layout_.sharding) {
@@ -87,7 +108,7 @@ class ZarrArrayReader {
     if (range.offset == -1 && range.byte_count == -1) {
       return make_error(ErrorCode::not_found, "the shard has no chunk {}", index_in_shard);
     }
-    return read_stored_range(file, range, layout_.encoding, chunk);
+    return StoredChunk{std::move(file), range};
   }
 
   Result<StoredRange> locate_chunk(const std::string& key, const File& file,
@@ -120,9 +141,11 @@ class ZarrArrayReader {
 
 }  // namespace
 
-SourceChunkReader make_zarr_chunk_reader(ZarrChunkLayout layout) {
-  return std::bind_front(&ZarrArrayReader::read_chunk,
-                         std::make_shared<ZarrArrayReader>(std::move(layout)));
+SourceChunkReader make_zarr_chunk_reader(ZarrChunkLayout layout, SourceArray& array) {
+  array.absent_record_value = layout.fill_value;
+  const auto reader = std::make_shared<ZarrArrayReader>(std::move(layout));
+  array.find_absent_chunk = std::bind_front(&ZarrArrayReader::find_absent_chunk, reader);
+  return std::bind_front(&ZarrArrayReader::read_chunk, reader);
 }
 
 }  // namespace nearcut

@@ -34,6 +34,7 @@ struct ZarrChunkLayout {
   ExactNumber fill_value = 0;
 };
 
-[[nodiscard]] SourceChunkReader make_zarr_chunk_reader(ZarrChunkLayout layout);
+/// Also sets `array.find_absent_chunk` and `array.absent_record_value`.
+[[nodiscard]] SourceChunkReader make_zarr_chunk_reader(ZarrChunkLayout layout, SourceArray& array);
 
 }  // namespace nearcut

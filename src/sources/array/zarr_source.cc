@@ -87,6 +87,21 @@ Json get_configuration(const Json& extension) {
   return extension.contains("configuration") ? extension.at("configuration") : Json::object();
 }
 
+/// Returns the name of a member of Zarr v3 metadata that may change the meaning of the node, or "".
+std::string find_unknown_member(const Json& metadata) {
+  constexpr std::string_view kKnownNames[] = {
+      "zarr_format", "node_type",       "attributes",           "shape",
+      "data_type",   "chunk_grid",      "chunk_key_encoding",   "fill_value",
+      "codecs",      "dimension_names", "storage_transformers", "consolidated_metadata"};
+  for (const auto& [name, value] : metadata.items()) {
+    if (std::ranges::count(kKnownNames, name) == 0 &&
+        !(value.is_object() && value.value("must_understand", Json()) == false)) {
+      return name;
+    }
+  }
+  return "";
+}
+
 /// zarr-python before 2.8 wrote nested chunk keys without stating `dimension_separator`.
 bool has_nested_keys(const fs::path& array_directory) {
   return std::ranges::any_of(
@@ -138,14 +153,21 @@ class ArrayParser {
 
   SourceArray parse_version_3(const Json& metadata) {
     array_.attributes = convert_attributes(metadata.value("attributes", Json::object()));
+    const Json& chunk_grid = metadata.at("chunk_grid");
+    const bool is_regular = require_support(get_extension_name(chunk_grid) == "regular",
+                                            "chunk grid", get_extension_name(chunk_grid));
+    if (const std::string name = find_unknown_member(metadata); !name.empty()) {
+      require_support(false, "metadata member with must_understand", name);
+    }
     parse_shape(metadata.at("shape"),
-                get_configuration(metadata.at("chunk_grid")).at("chunk_shape"),
+                is_regular ? get_configuration(chunk_grid).at("chunk_shape") : metadata.at("shape"),
                 metadata.value("dimension_names", Json()));
     set_type(get_extension_name(metadata.at("data_type")));
     parse_fill_value(metadata.at("fill_value"));
     // Version 3 requires a fill value, so 0 says nothing about missing cells.
     if (layout_.fill_value != 0 && !metadata.at("fill_value").is_boolean()) {
       array_.default_fill_value = layout_.fill_value;
+      array_.is_default_fill_value_implied = true;
     }
     decode_fill_value_attribute();
     const Json& key_encoding = metadata.at("chunk_key_encoding");
@@ -369,7 +391,7 @@ class ArrayParser {
       array_.chunk_reader = make_plain_encoding(array_).map([&](const ChunkEncoding& plain) {
         layout_.encoding.type = plain.type;
         layout_.encoding.element_count = plain.element_count;
-        return make_zarr_chunk_reader(layout_);
+        return make_zarr_chunk_reader(layout_, array_);
       });
     }
     return array_;
@@ -387,6 +409,11 @@ Status read_groups(const fs::path& directory, const std::string& group_path,
   const bool is_version_3 = has_file(directory / "zarr.json");
   NEARCUT_ASSIGN_OR_RETURN(const Json group,
                            read_metadata(directory / (is_version_3 ? "zarr.json" : ".zattrs")));
+  if (const std::string name = is_version_3 ? find_unknown_member(group) : ""; !name.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "group '/{}' has the unsupported metadata member with must_understand '{}'",
+                      group_path, name);
+  }
   ArraySource source{
       convert_attributes(is_version_3 ? group.value("attributes", Json::object()) : group)};
   std::vector<fs::path> subgroup_directories;

@@ -9,17 +9,14 @@
 #include "grid/axis_factory.h"
 #include "grid/units.h"
 #include "sources/array/source_group.h"
+#include "sources/cf/cell_edges.h"
 #include "sources/cf/variable_metadata.h"
 
 namespace nearcut {
 namespace {
 
-/// A few float32 ulp at 360 degrees.
-constexpr double kAngleTolerance = 1e-4;
 /// A gap is the outside of a regional grid if it exceeds every other gap by this factor.
 constexpr double kMinOutsideGapRatio = 1.5;
-/// Cells do not adjoin if their width and their spacing differ by more than this factor.
-constexpr double kMinWidthMismatch = 1.1;
 
 Result<Axis> read_scaled_values(const SourceArray& array, double factor) {
   NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_coordinate_values(array));
@@ -63,80 +60,6 @@ Status read_bounds(const SourceArray& bounds, const SourceArray& coordinate, dou
     axis.upper_bounds.push_back(upper);
   }
   return {};
-}
-
-/// Returns, for each pair of neighbours, the fraction of their distance that their cells cover.
-std::vector<double> compute_coverage_ratios(const Axis& axis) {
-  std::vector<double> ratios;
-  for (std::size_t index = 1; index < axis.lower_bounds.size(); ++index) {
-    ratios.push_back(1 - (axis.lower_bounds[index] - axis.upper_bounds[index - 1]) /
-                             (axis.values[index] - axis.values[index - 1]));
-  }
-  return ratios;
-}
-
-/// Returns whether all cells are too narrow or too wide for their spacing, by about the same
-/// factor. Tools that subsample, coarsen or interpolate a grid keep the former widths.
-bool has_bounds_of_other_resolution(const Axis& axis) {
-  constexpr double kMaxRatioSpread = 1.25;
-  const std::vector<double> ratios = compute_coverage_ratios(axis);
-  if (ratios.size() < 2) {
-    return false;
-  }
-  const auto [minimum, maximum] = std::ranges::minmax(ratios);
-  return (minimum > kMinWidthMismatch || maximum < 1 / kMinWidthMismatch) &&
-         maximum <= kMaxRatioSpread * minimum;
-}
-
-/// Dropped cells resemble rounded coordinates, and stale bounds resemble selected cells, so the
-/// metadata do not decide whether an axis has gaps.
-void warn_about_gaps(const SourceArray& coordinate, const Axis& axis,
-                     std::vector<std::string>& warnings) {
-  constexpr double kSpacingTolerance = 0.01;
-  if (!axis.lower_bounds.empty()) {
-    const auto mismatch_count = std::ranges::count_if(
-        compute_coverage_ratios(axis),
-        [](double ratio) { return ratio > kMinWidthMismatch || ratio < 1 / kMinWidthMismatch; });
-    if (2 * mismatch_count > axis.size()) {
-      warnings.push_back(
-          fmt::format("most cells of '{0}' do not adjoin; if its bounds are those of a former "
-                      "resolution, pass --attribute {0}:bounds=",
-                      coordinate.name));
-    }
-    return;
-  }
-  const std::vector<double>& values = axis.values;
-  for (std::size_t index = 2; index + 1 < values.size(); ++index) {
-    const double spacing = values[index - 1] - values[index - 2];
-    if (std::abs(values[index + 1] - values[index] - spacing) <= kSpacingTolerance * spacing &&
-        values[index] - values[index - 1] >= 2 * (1 - kSpacingTolerance) * spacing) {
-      warnings.push_back(
-          fmt::format("'{}' has no bounds and a gap from {:g} to {:g}, which the adjacent cells "
-                      "cover; if cells were dropped, add bounds to the file",
-                      coordinate.name, values[index - 1], values[index]));
-      return;
-    }
-  }
-}
-
-/// Regridding needs increasing cells that contain their centres.
-void discard_invalid_bounds(const SourceArray& coordinate, Axis& axis,
-                            std::vector<std::string>& warnings) {
-  bool is_valid =
-      std::ranges::is_sorted(axis.lower_bounds) && std::ranges::is_sorted(axis.upper_bounds);
-  for (std::size_t index = 0; index < axis.lower_bounds.size(); ++index) {
-    const double lower = axis.lower_bounds[index];
-    const double upper = axis.upper_bounds[index];
-    is_valid &= lower < upper && lower - kAngleTolerance <= axis.values[index] &&
-                axis.values[index] <= upper + kAngleTolerance;
-  }
-  if (!is_valid || has_bounds_of_other_resolution(axis)) {
-    warnings.push_back(fmt::format(
-        "the bounds of '{}' do not {}; cell edges are midpoints instead", coordinate.name,
-        is_valid ? "match the spacing of its values" : "enclose its values in order"));
-    axis.lower_bounds.clear();
-    axis.upper_bounds.clear();
-  }
 }
 
 /// Converts bounds such as [359.5, 0.5] around the centre 0.
@@ -237,7 +160,7 @@ double get_degrees_per_unit(const SourceArray& array) {
 
 Result<CfAxis> read_sorted_axis(const ArraySource& source, const SourceArray& coordinate,
                                 std::vector<std::string>& warnings, double factor) {
-  CfAxis result;
+  CfAxis result{.coordinate_name = coordinate.name};
   NEARCUT_ASSIGN_OR_RETURN(result.axis, read_scaled_values(coordinate, factor));
   std::vector<double>& values = result.axis.values;
   result.source_indices.resize(values.size());
@@ -293,17 +216,18 @@ Result<CfAxis> read_level_axis(const ArraySource& source, const SourceDimension&
 }
 
 Result<CfAxis> read_latitude_axis(const ArraySource& source, const SourceArray& coordinate,
+                                  const SourceProfile& profile,
                                   std::vector<std::string>& warnings) {
   NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings,
                                                            get_degrees_per_unit(coordinate)));
   NEARCUT_RETURN_IF_ERROR(check_angle_range(coordinate, result.axis, 90));
-  discard_invalid_bounds(coordinate, result.axis, warnings);
-  warn_about_gaps(coordinate, result.axis, warnings);
+  choose_cell_edges(profile, "lat", result, warnings);
   result.axis = make_latitude_axis(std::move(result.axis));
   return result;
 }
 
 Result<CfAxis> read_longitude_axis(const ArraySource& source, const SourceArray& coordinate,
+                                   const SourceProfile& profile,
                                    std::vector<std::string>& warnings) {
   NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings,
                                                            get_degrees_per_unit(coordinate)));
@@ -312,8 +236,7 @@ Result<CfAxis> read_longitude_axis(const ArraySource& source, const SourceArray&
       compute_overlap_tolerance(result.axis.values, result.axis.stored_type);
   unwrap_longitude_bounds(result.axis);
   make_longitudes_contiguous(result);
-  discard_invalid_bounds(coordinate, result.axis, warnings);
-  warn_about_gaps(coordinate, result.axis, warnings);
+  choose_cell_edges(profile, "lon", result, warnings);
   result.axis = make_longitude_axis(std::move(result.axis));
   result.axis.overlap_tolerance = stored_tolerance;
   return result;

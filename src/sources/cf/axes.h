@@ -28,12 +28,14 @@ namespace nearcut {
 
 [[nodiscard]] Result<CfAxis> read_latitude_axis(const ArraySource& source,
                                                 const SourceArray& coordinate,
+                                                const SourceProfile& profile,
                                                 std::vector<std::string>& warnings);
 
 /// Drops columns that repeat the first ones 360 degrees further east. A regional axis with a seam
 /// inside starts after its gap, and the cells beyond the seam get 360 added.
 [[nodiscard]] Result<CfAxis> read_longitude_axis(const ArraySource& source,
                                                  const SourceArray& coordinate,
+                                                 const SourceProfile& profile,
                                                  std::vector<std::string>& warnings);
 
 }  // namespace nearcut

@@ -4,6 +4,7 @@
 #include "sources/array/netcdf_source.h"
 #include "sources/array/zarr_source.h"
 #include "sources/cf/axes.h"
+#include "sources/cf/conventions.h"
 #include "sources/cf/dimensions.h"
 #include "sources/cf/overrides.h"
 #include "sources/cf/rectilinear_grid.h"
@@ -24,24 +25,18 @@ void rename_time_in_cell_methods(const std::string& dimension_name, Attributes& 
 }
 
 Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& gridded,
-                                 const CfOptions& options, std::vector<std::string>& warnings) {
-  SourceArray array = *gridded.array;
-  if (!array.chunk_reader) {
-    return make_error(array.chunk_reader.error().code,
-                      "{}; select other variables with --variables",
-                      array.chunk_reader.error().message);
+                                 const SourceProfile& source_profile) {
+  if (const Result<SourceChunkReader>& reader = gridded.array->chunk_reader; !reader) {
+    return make_error(reader.error().code, "{}; select other variables with --variables",
+                      reader.error().message);
   }
-  const DecodingOptions decoding = get_decoding_options(options, array.name);
-  NEARCUT_RETURN_IF_ERROR(infer_signedness(source.attributes, decoding, array));
-  NEARCUT_ASSIGN_OR_RETURN(DatasetVariable metadata,
-                           read_variable_metadata(array, decoding, warnings));
-  if (decoding.valid_range_mode == ValidRangeMode::automatic && !decoding.valid_range) {
-    NEARCUT_RETURN_IF_ERROR(
-        check_range_of_repacked_values(source.attributes, array, metadata.packings.front()));
-  }
+  const VariableProfile profile = get_variable_profile(source_profile, gridded.array->name);
+  NEARCUT_ASSIGN_OR_RETURN(DecodedArray decoded, decode_array(*gridded.array, profile));
+  const SourceArray& array = decoded.array;
+  DatasetVariable& metadata = decoded.metadata;
   metadata.attributes.merge(describe_scalar_coordinates(source, array));
   NEARCUT_ASSIGN_OR_RETURN(SourceChunkReader read_chunk,
-                           make_variable_reader(array, decoding, metadata.packings.front()));
+                           make_variable_reader(array, profile, metadata.packings.front()));
   if (const std::optional<std::size_t> index = gridded.dimension_indices.time) {
     rename_time_in_cell_methods(array.dimensions[*index], metadata.attributes);
   }
@@ -65,16 +60,28 @@ Status check_variable_name(const std::string& name, const CfFile& file) {
 
 }  // namespace
 
+Result<ArraySource> open_array_source(const std::filesystem::path& path) {
+  return is_zarr_store(path) ? open_zarr_source(path) : open_netcdf_source(path);
+}
+
 Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& options) {
-  NEARCUT_ASSIGN_OR_RETURN(ArraySource source,
-                           is_zarr_store(path) ? open_zarr_source(path) : open_netcdf_source(path));
-  NEARCUT_RETURN_IF_ERROR(apply_overrides(options, source));
+  NEARCUT_ASSIGN_OR_RETURN(ArraySource source, open_array_source(path));
+  return decode_cf_file(source, path.filename().string(), options);
+}
+
+Result<CfFile> decode_cf_file(ArraySource& source, std::string_view file_name,
+                              const CfOptions& options) {
+  const SourceProfile& profile = options.profile;
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<ReplacedAttribute> replaced_attributes,
+                           apply_overrides(profile, source));
+  apply_coordinate_conventions(source);
   NEARCUT_ASSIGN_OR_RETURN(const GriddedArrays gridded, select_gridded_arrays(source, options));
   NEARCUT_RETURN_IF_ERROR(check_grid_is_rectilinear(source, gridded));
   const PerAxis<SourceDimension>& dimensions = gridded.dimensions;
 
   CfFile file{.attributes = select_descriptive_attributes(source.attributes),
-              .unselected_names = gridded.unselected_names};
+              .unselected_names = gridded.unselected_names,
+              .replaced_attributes = std::move(replaced_attributes)};
   for (const SourceArray& array : source.arrays) {
     file.array_names.push_back(array.name);
   }
@@ -85,21 +92,19 @@ Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& 
                     "or a longitude coordinate: {}",
                     join_names(arrays)));
   }
-  NEARCUT_ASSIGN_OR_RETURN(CfTimeAxis time,
-                           read_time_axis(source, dimensions.time, path.filename().string(),
-                                          options.time_pattern, file.warnings));
+  NEARCUT_ASSIGN_OR_RETURN(
+      CfTimeAxis time, read_time_axis(source, dimensions.time, file_name, profile, file.warnings));
   file.calendar = time.calendar;
   file.axes.time = std::move(time.axis);
   NEARCUT_ASSIGN_OR_RETURN(file.axes.level,
                            read_level_axis(source, dimensions.level, file.warnings));
-  NEARCUT_ASSIGN_OR_RETURN(file.axes.lat,
-                           read_latitude_axis(source, *dimensions.lat.coordinate, file.warnings));
-  NEARCUT_ASSIGN_OR_RETURN(file.axes.lon,
-                           read_longitude_axis(source, *dimensions.lon.coordinate, file.warnings));
+  NEARCUT_ASSIGN_OR_RETURN(file.axes.lat, read_latitude_axis(source, *dimensions.lat.coordinate,
+                                                             profile, file.warnings));
+  NEARCUT_ASSIGN_OR_RETURN(file.axes.lon, read_longitude_axis(source, *dimensions.lon.coordinate,
+                                                              profile, file.warnings));
   for (const GriddedArray& array : gridded.arrays) {
     NEARCUT_RETURN_IF_ERROR(check_variable_name(array.array->name, file));
-    NEARCUT_ASSIGN_OR_RETURN(file.variables.emplace_back(),
-                             read_variable(source, array, options, file.warnings));
+    NEARCUT_ASSIGN_OR_RETURN(file.variables.emplace_back(), read_variable(source, array, profile));
   }
   return file;
 }

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "grid/dataset.h"
 #include "sources/array/array_source.h"
+#include "sources/profile/source_profile.h"
 
 namespace nearcut {
 
@@ -25,45 +26,13 @@ struct PerAxis {
   T lon;
 };
 
-/// The units of valid_min, valid_max and valid_range.
-enum class ValidRangeMode : std::uint8_t {
-  /// Like `stored`, but refuses a range whose type suggests other units.
-  automatic,
-  stored,
-  unpacked,
-  ignore,
-};
-
-/// Decides which stored values of a variable are missing.
-struct DecodingOptions {
-  ValidRangeMode valid_range_mode = ValidRangeMode::automatic;
-  /// Replaces the valid range. In unpacked units.
-  std::optional<std::pair<double, double>> valid_range;
-  /// Replaces every stated or implied missing value. In stored units.
-  std::optional<std::vector<ExactNumber>> fill_values;
-};
-
-struct VariableOverrides {
-  DecodingOptions decoding;
-  /// Replaces attributes before they are interpreted. An empty text removes one.
-  std::map<std::string, std::string> attributes;
-};
-
 struct CfOptions {
+  /// The result of merge_source_profiles().
+  SourceProfile profile;
   /// Empty selects every variable on the latitude-longitude grid.
   std::vector<std::string> variable_names;
   /// Those of `variable_names` that neither the user nor the existing dataset has named.
   std::set<std::string> implied_variable_names;
-  ValidRangeMode valid_range_mode = ValidRangeMode::automatic;
-  /// By variable name. The empty name holds global attributes.
-  std::map<std::string, VariableOverrides> overrides;
-  /// Maps names in the files to names in the dataset.
-  std::map<std::string, std::string> new_names;
-  /// The pattern of parse_file_name_time(), or "none" to ignore file names. If it is empty, a file
-  /// that states no time gets the only date in its name.
-  std::string time_pattern;
-  /// The variables whose standard name the caller replaces, so that the files may differ in it.
-  std::vector<std::string> replaced_standard_names;
 };
 
 struct CfAxis {
@@ -76,6 +45,10 @@ struct CfAxis {
   /// If time bounds were converted from their own calendar, their reading in the calendar of the
   /// coordinate, which earlier releases stored.
   std::vector<std::pair<double, double>> unconverted_bounds;
+  /// The array of the file that holds the values, if any.
+  std::string coordinate_name;
+  /// True if the bounds of `axis` are those of the coordinate's attribute `bounds`.
+  bool has_stated_bounds = false;
 };
 
 struct CfVariable {
@@ -85,6 +58,15 @@ struct CfVariable {
   ArrayIndices chunk_shape;
   /// Indices into `chunk_shape`. The variable is constant along an axis without one.
   PerAxis<std::optional<std::size_t>> dimension_indices;
+};
+
+/// An attribute that the profile replaces.
+struct ReplacedAttribute {
+  /// Empty for a global attribute.
+  std::string variable_name;
+  std::string name;
+  /// What the file states. Empty if it states nothing, or agrees with the profile.
+  std::string stated_text;
 };
 
 /// An open NetCDF file or Zarr store, interpreted by the CF conventions.
@@ -98,11 +80,20 @@ struct CfFile {
   std::vector<std::string> array_names;
   /// The variables on a latitude-longitude grid that CfOptions::variable_names excludes.
   std::vector<std::string> unselected_names;
+  std::vector<ReplacedAttribute> replaced_attributes;
   /// Describe metadata that was ignored.
   std::vector<std::string> warnings;
 };
 
-/// Errors state their cause, but not `path`.
+// Errors state their cause, but not the path.
+
+[[nodiscard]] Result<ArraySource> open_array_source(const std::filesystem::path& path);
+
+/// Applies the names and attributes of the profile to `source`, and interprets it. The result
+/// depends only on `options`, the attributes and the coordinates, never on the values of a field.
+[[nodiscard]] Result<CfFile> decode_cf_file(ArraySource& source, std::string_view file_name,
+                                            const CfOptions& options);
+
 [[nodiscard]] Result<CfFile> open_cf_file(const std::filesystem::path& path,
                                           const CfOptions& options);
 

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "sources/array/source_group.h"
+#include "sources/cf/attribute_numbers.h"
 #include "sources/cf/variable_metadata.h"
 
 namespace nearcut {
@@ -63,10 +64,10 @@ struct CoordinateLabels {
 
 AxisRole classify_coordinate(const SourceArray& array) {
   const CoordinateLabels labels(array);
-  if (labels.denotes_angle("latitude", "y", "north")) {
+  if (labels.denotes_angle("latitude", "y", "north") || labels.units == "degrees_south") {
     return AxisRole::lat;
   }
-  if (labels.denotes_angle("longitude", "x", "east")) {
+  if (labels.denotes_angle("longitude", "x", "east") || labels.units == "degrees_west") {
     return AxisRole::lon;
   }
   const bool is_labelled_time =
@@ -85,6 +86,10 @@ AxisRole classify_coordinate(const SourceArray& array) {
 int rank_coordinate(const SourceArray& array) {
   const AxisRole role = classify_coordinate(array);
   const CoordinateLabels labels(array);
+  if (labels.standard_name == "forecast_period") {
+    // The valid time along the periods of one forecast is its time axis.
+    return 3;
+  }
   if (array.dimensions == std::vector{array.name} && role != AxisRole::time) {
     return labels.units.empty() ? 1 : 7;
   }
@@ -192,6 +197,17 @@ Status check_grid_mapping(const ArraySource& source, const SourceArray& array,
                       "variable '{0}' is on a rotated grid; regrid it first or, if '{1}' holds "
                       "true latitudes, pass --attribute {0}:grid_mapping=",
                       array.name, latitude.name);
+  }
+  for (const SourceArray* mapping : list_referenced_arrays(source, array, "grid_mapping")) {
+    if (const double meridian =
+            find_single_number(*mapping, "longitude_of_prime_meridian").value_or(0);
+        meridian != 0) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the longitudes of variable '{}' start at the meridian {:g}; shift them "
+                        "first or, if they start at Greenwich, pass --attribute "
+                        "{}:longitude_of_prime_meridian=0",
+                        array.name, meridian, mapping->name);
+    }
   }
   return {};
 }

@@ -7,16 +7,16 @@
 
 namespace nearcut {
 
-/// Renames arrays and replaces attributes of `source` as `options` say.
-[[nodiscard]] Status apply_overrides(const CfOptions& options, ArraySource& source);
+/// Renames arrays and replaces attributes of `source` as `profile` says.
+[[nodiscard]] Result<std::vector<ReplacedAttribute>> apply_overrides(const SourceProfile& profile,
+                                                                     ArraySource& source);
 
-/// Returns the options for the array that has the name `name` after apply_overrides().
-[[nodiscard]] DecodingOptions get_decoding_options(const CfOptions& options,
-                                                   const std::string& name);
+/// Replaces the attributes of one array.
+void apply_attribute_overrides(const VariableProfile& profile, SourceArray& array);
 
-/// Returns ErrorCode::invalid_argument if `options` override a variable that no source has.
+/// Returns ErrorCode::invalid_argument if `profile` names a variable that no source has.
 /// `array_names` are the names after apply_overrides().
-[[nodiscard]] Status check_override_names(const CfOptions& options,
+[[nodiscard]] Status check_override_names(const SourceProfile& profile,
                                           const std::set<std::string>& array_names);
 
 }  // namespace nearcut

@@ -8,6 +8,7 @@
 #include "grid/axis_factory.h"
 #include "sources/array/source_group.h"
 #include "sources/cf/axes.h"
+#include "sources/cf/conventions.h"
 #include "sources/cf/file_name_time.h"
 #include "sources/cf/time_bounds.h"
 
@@ -28,9 +29,6 @@ constexpr std::pair<InstantAttributes, InstantAttributes> kCoverageAttributes[] 
     {{"BeginDate", "BeginTime"}, {"EndDate", "EndTime"}},
     {{"RangeBeginningDate", "RangeBeginningTime"}, {"RangeEndingDate", "RangeEndingTime"}},
 };
-
-/// The units of CDO's absolute time axis, on which 20200131.5 is noon of 2020-01-31.
-constexpr std::string_view kAbsoluteTimeUnits = "day as %Y%m%d.%f";
 
 struct DecodedTime {
   double value = 0;
@@ -159,33 +157,6 @@ Status decode_time_bounds(Calendar calendar, const SourceArray& coordinate,
   return {};
 }
 
-Status check_processed_bounds(const ArraySource& source, const SourceArray& coordinate,
-                              Calendar calendar, const Axis& time,
-                              std::vector<std::string>& warnings) {
-  if (has_displaced_midpoints(calendar, time)) {
-    if (has_climatology_history(source.attributes)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the attribute 'history' names a climatology, and the midpoints of the "
-                        "bounds of '{0}' are in another season than the steps; pass --attribute "
-                        "{0}:bounds= to load the steps at their nominal dates, or --attribute "
-                        ":history= if each step covers its whole bounds",
-                        coordinate.name);
-    }
-    warnings.push_back(fmt::format(
-        "the midpoints of the bounds of '{0}' date its steps, but are in another season than its "
-        "values; if the steps are a climatology, pass --attribute {0}:bounds=",
-        coordinate.name));
-  }
-  if (has_short_cdo_bounds(source.attributes, calendar, time)) {
-    warnings.push_back(
-        fmt::format("the bounds of '{0}' may be CDO's first and last input times, which shortens "
-                    "duration weights; if the steps cover whole periods, create the dataset with "
-                    "--attribute {0}:bounds=",
-                    coordinate.name));
-  }
-  return {};
-}
-
 /// A record that was allocated but never written has the time 0, which sorts before all others.
 Status check_zeroed_record(const SourceArray& coordinate, const CfAxis& time) {
   const std::vector<std::int64_t>& indices = time.source_indices;
@@ -224,7 +195,7 @@ Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceA
   if (const SourceArray* bounds = find_referenced_array(source, coordinate, "bounds");
       bounds != nullptr && !axis.lower_bounds.empty()) {
     NEARCUT_RETURN_IF_ERROR(decode_time_bounds(calendar, coordinate, *bounds, result, warnings));
-    NEARCUT_RETURN_IF_ERROR(check_processed_bounds(source, coordinate, calendar, axis, warnings));
+    result.has_stated_bounds = !axis.lower_bounds.empty();
   }
   axis.name = "time";
   axis.stored_type = DataType::float64;
@@ -327,11 +298,9 @@ CfTimeAxis make_file_name_axis(const FileNameTime& time) {
   return {.axis = {std::move(axis), {0}}};
 }
 
-}  // namespace
-
-Result<CfTimeAxis> read_time_axis(const ArraySource& source, const SourceDimension& dimension,
-                                  std::string_view file_name, std::string_view time_pattern,
-                                  std::vector<std::string>& warnings) {
+Result<CfTimeAxis> read_stated_times(const ArraySource& source, const SourceDimension& dimension,
+                                     std::string_view file_name, std::string_view time_pattern,
+                                     std::vector<std::string>& warnings) {
   if (!time_pattern.empty() && time_pattern != "none") {
     if (dimension.size != 1) {
       return make_error(ErrorCode::invalid_argument,
@@ -366,6 +335,19 @@ Result<CfTimeAxis> read_time_axis(const ArraySource& source, const SourceDimensi
         times.size()));
   }
   return CfTimeAxis{.axis = {make_absent_axis("time"), {0}}};
+}
+
+}  // namespace
+
+Result<CfTimeAxis> read_time_axis(const ArraySource& source, const SourceDimension& dimension,
+                                  std::string_view file_name, const SourceProfile& profile,
+                                  std::vector<std::string>& warnings) {
+  NEARCUT_ASSIGN_OR_RETURN(CfTimeAxis time, read_stated_times(source, dimension, file_name,
+                                                              profile.time_pattern, warnings));
+  if (profile.step_period) {
+    apply_step_period(*profile.step_period, time.calendar, time.axis.axis);
+  }
+  return time;
 }
 
 }  // namespace nearcut

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <regex>
-
-#include "grid/metadata_corrections.h"
 
 namespace nearcut {
 namespace {
@@ -13,14 +10,14 @@ double get_month_end(Calendar calendar, const DateTime& date) {
   return to_time_value(calendar, {date.year + date.month / 12, date.month % 12 + 1});
 }
 
-/// `frequency` is "day", "mon" or "year".
-TimePeriod find_period(std::string_view frequency, Calendar calendar, double time_value) {
+/// `period` is a day, a month or a year.
+TimePeriod find_period(StepPeriod period, Calendar calendar, double time_value) {
   const DateTime date = to_date_time(calendar, time_value);
-  if (frequency == "day") {
+  if (period == StepPeriod::day) {
     const double start = to_time_value(calendar, {date.year, date.month, date.day});
     return {start, start + kSecondsPerDay};
   }
-  if (frequency == "mon") {
+  if (period == StepPeriod::month) {
     return {to_time_value(calendar, {date.year, date.month}), get_month_end(calendar, date)};
   }
   return {to_time_value(calendar, {date.year}), to_time_value(calendar, {date.year + 1})};
@@ -68,51 +65,36 @@ void convert_bounds_calendar(Calendar source, Calendar target, Axis& time) {
   }
 }
 
-bool has_displaced_midpoints(Calendar calendar, const Axis& time) {
-  const double year = (to_time_value(calendar, {2004}) - to_time_value(calendar, {2000})) / 4;
-  for (std::size_t index = 0; index < time.lower_bounds.size(); ++index) {
-    const double lower = time.lower_bounds[index];
-    const double upper = time.upper_bounds[index];
-    const double displacement = std::remainder(time.values[index] - (lower + upper) / 2, year);
-    if (upper - lower >= year + 10 * kSecondsPerDay && std::abs(displacement) >= year / 3) {
-      return true;
+void apply_step_period(StepPeriod period, Calendar calendar, Axis& time) {
+  if (period == StepPeriod::bounds || !time.is_dimension) {
+    return;
+  }
+  const std::vector<double> lower_bounds = std::exchange(time.lower_bounds, {});
+  const std::vector<double> upper_bounds = std::exchange(time.upper_bounds, {});
+  for (std::size_t index = 0; period != StepPeriod::spacing && index < time.values.size();
+       ++index) {
+    TimePeriod bounds = find_period(period, calendar, time.values[index]);
+    // A step may be stamped at the end of its period, which is the start of the next one.
+    if (!lower_bounds.empty() && time.values[index] == upper_bounds[index]) {
+      const TimePeriod earlier = find_period(period, calendar, lower_bounds[index]);
+      bounds = earlier.exclusive_max == upper_bounds[index] ? earlier : bounds;
     }
+    time.lower_bounds.push_back(bounds.inclusive_min);
+    time.upper_bounds.push_back(bounds.exclusive_max);
   }
-  return false;
 }
 
-bool has_climatology_history(const SourceAttributes& global_attributes) {
-  static const std::regex kOperatorPattern(
-      " -?y(?:hour|day|drun|mon|seas)(?:mean|avg|sum|min|max|range|std1?|var1?|pctl)[ ,]");
-  static const std::regex kAnomalyPattern(" -?y(?:hour|day|mon|seas)(?:add|sub|mul|div)");
-  static const std::regex kWindowPattern(
-      " -?(?:run|tim|timsel)(?:mean|avg|sum|min|max|range|std1?|var1?|pctl)[ ,]");
-  // CDO prepends each command, and a chain starts with its last operator.
-  const std::string history(get_attribute_text(global_attributes, "history"));
-  std::smatch match;
-  if (!std::regex_search(history, match, kOperatorPattern)) {
-    return false;
-  }
-  // Anomalies of windows, and windows of anomalies, have long bounds of their own.
-  return !std::regex_search(history.begin(), match[0].first, kAnomalyPattern) ||
-         !std::regex_search(history.begin(), match[0].first, kWindowPattern);
-}
-
-bool has_short_cdo_bounds(const SourceAttributes& global_attributes, Calendar calendar,
-                          const Axis& time) {
-  if (!global_attributes.contains("CDO") || time.lower_bounds.empty()) {
-    return false;
-  }
-  Axis corrected = time;
-  correct_time_axis(calendar, corrected);
-  if (time.size() > 1) {
-    return std::equal(corrected.lower_bounds.begin() + 1, corrected.lower_bounds.end(),
-                      corrected.upper_bounds.begin(), std::greater());
-  }
-  const std::string_view frequency = get_attribute_text(global_attributes, "frequency");
-  return (frequency == "day" || frequency == "mon" || frequency == "year") &&
-         corrected.upper_bounds.front() <
-             find_period(frequency, calendar, corrected.lower_bounds.front()).exclusive_max;
+bool has_isolated_bounds(Calendar calendar, const Axis& time, std::size_t index) {
+  const double lower = time.lower_bounds[index];
+  const double upper = time.upper_bounds[index];
+  const auto is_whole = [&](StepPeriod period) {
+    const TimePeriod whole = find_period(period, calendar, lower);
+    return whole.inclusive_min == lower && whole.exclusive_max == upper;
+  };
+  return lower < upper && !(index > 0 && time.upper_bounds[index - 1] >= lower) &&
+         !(index + 1 < time.values.size() && time.lower_bounds[index + 1] <= upper) &&
+         std::ranges::none_of(std::array{StepPeriod::day, StepPeriod::month, StepPeriod::year},
+                              is_whole);
 }
 
 }  // namespace nearcut

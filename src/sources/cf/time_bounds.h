@@ -1,7 +1,7 @@
 #pragma once
 
 #include "grid/grid.h"
-#include "sources/array/array_source.h"
+#include "sources/profile/source_profile.h"
 
 // Decoded time bounds that processing tools have left in a misleading state.
 
@@ -18,17 +18,11 @@ namespace nearcut {
 /// A step of at most one day does not grow by a day that only `target` has.
 void convert_bounds_calendar(Calendar source, Calendar target, Axis& time);
 
-/// Returns whether bounds span over a year and have their midpoint in another season than their
-/// step, as in a climatology or a trailing mean.
-[[nodiscard]] bool has_displaced_midpoints(Calendar calendar, const Axis& time);
+/// Gives each step the bounds that `period` states.
+void apply_step_period(StepPeriod period, Calendar calendar, Axis& time);
 
-/// Returns whether the latest multi-year CDO operator in the attribute `history` is a statistic,
-/// such as `ymonmean`, and not arithmetic, such as `ymonsub`.
-[[nodiscard]] bool has_climatology_history(const SourceAttributes& global_attributes);
-
-/// Returns whether CDO wrote bounds that leave a part of their periods uncovered. They are either
-/// those of a selection, or the first and last times of an input without bounds.
-[[nodiscard]] bool has_short_cdo_bounds(const SourceAttributes& global_attributes,
-                                        Calendar calendar, const Axis& time);
+/// Returns whether the bounds of step `index` are no whole day, month or year, and reach those of
+/// neither neighbour. CDO writes such bounds if its input has none: the first and the last time.
+[[nodiscard]] bool has_isolated_bounds(Calendar calendar, const Axis& time, std::size_t index);
 
 }  // namespace nearcut

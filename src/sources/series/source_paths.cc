@@ -32,6 +32,13 @@ bool has_source_extension(fs::path path) {
                        {".nc", ".nc3", ".nc4", ".cdf", ".netcdf", ".h5", ".he5", ".hdf5", ".zarr"});
 }
 
+bool is_companion_file(const fs::path& path) {
+  return has_extension(path,
+                       {"readme", "license", "sums",    ".md",  ".txt", ".pdf", ".html", ".xml",
+                        ".json",  ".toml",   ".yaml",   ".yml", ".log", ".lst", ".list", ".md5",
+                        ".sha1",  ".sha256", ".sha512", ".png", ".jpg", ".py",  ".sh"});
+}
+
 /// Includes a dangling link.
 bool is_unreadable_file(const fs::directory_entry& entry) {
   if (!entry.is_regular_file()) {
@@ -44,7 +51,8 @@ bool is_unreadable_file(const fs::directory_entry& entry) {
 
 /// Returns the subdirectories of `directory`, and its files that are or may be sources. An empty,
 /// compressed or unreadable one counts, so that it is refused instead of silently left out.
-std::vector<fs::path> list_source_candidates(const fs::path& directory) {
+std::vector<fs::path> list_source_candidates(const fs::path& directory,
+                                             std::set<std::string>& skipped_paths) {
   std::vector<fs::path> candidates;
   std::vector<fs::path> other_files;
   std::set<fs::path> source_extensions;
@@ -58,13 +66,17 @@ std::vector<fs::path> list_source_candidates(const fs::path& directory) {
     } else if (has_netcdf_signature(path)) {
       candidates.push_back(path);
       source_extensions.insert(path.extension());
-    } else if (path.has_extension()) {
+    } else {
       other_files.push_back(path);
     }
   }
-  std::ranges::copy_if(other_files, std::back_inserter(candidates), [&](const fs::path& path) {
-    return source_extensions.contains(path.extension());
-  });
+  for (const fs::path& path : other_files) {
+    if (path.has_extension() && source_extensions.contains(path.extension())) {
+      candidates.push_back(path);
+    } else if (!is_companion_file(path)) {
+      skipped_paths.insert(path);
+    }
+  }
   return candidates;
 }
 
@@ -87,6 +99,22 @@ class PathCollector {
   }
 
   [[nodiscard]] std::vector<fs::path> get_paths() const { return {paths_.begin(), paths_.end()}; }
+
+  void report_skipped_paths(std::vector<std::string>& warnings) const {
+    constexpr std::size_t kMaxNamedCount = 10;
+    std::vector<std::string> names;
+    std::ranges::set_difference(skipped_paths_, paths_, std::back_inserter(names));
+    const std::size_t count = names.size();
+    if (count > kMaxNamedCount) {
+      names.resize(kMaxNamedCount);
+      names.push_back(fmt::format("and {} more", count - kMaxNamedCount));
+    }
+    if (count > 0) {
+      warnings.push_back(
+          fmt::format("these files are not loaded, because they are not in NetCDF format: {}",
+                      join_names(names)));
+    }
+  }
 
  private:
   /// A relative path that does not exist in the working directory starts at `list_directory`.
@@ -136,7 +164,7 @@ class PathCollector {
                         path.string());
     }
     bool has_source = false;
-    for (const fs::path& candidate : list_source_candidates(path)) {
+    for (const fs::path& candidate : list_source_candidates(path, skipped_paths_)) {
       NEARCUT_ASSIGN_OR_RETURN(const bool is_source, add_sources(candidate));
       has_source |= is_source;
     }
@@ -150,11 +178,13 @@ class PathCollector {
 
   std::set<std::string> visited_paths_;
   std::set<std::string> paths_;
+  std::set<std::string> skipped_paths_;
 };
 
 }  // namespace
 
-Result<std::vector<fs::path>> find_source_paths(const std::vector<std::string>& arguments) {
+Result<std::vector<fs::path>> find_source_paths(const std::vector<std::string>& arguments,
+                                                std::vector<std::string>& warnings) {
   PathCollector collector;
   for (const std::string& argument : arguments) {
     try {
@@ -163,6 +193,7 @@ Result<std::vector<fs::path>> find_source_paths(const std::vector<std::string>& 
       return convert_exception(exception, argument);
     }
   }
+  collector.report_skipped_paths(warnings);
   return collector.get_paths();
 }
 

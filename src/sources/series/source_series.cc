@@ -7,9 +7,11 @@
 #include "base/text.h"
 #include "grid/metadata_corrections.h"
 #include "grid/step_copying.h"
-#include "sources/cf/overrides.h"
+#include "sources/cf/time_bounds.h"
+#include "sources/lint/source_linter.h"
 #include "sources/series/compatibility.h"
 #include "sources/series/duplicate_steps.h"
+#include "sources/series/series_profile.h"
 #include "sources/series/variable_meaning.h"
 
 namespace nearcut {
@@ -59,17 +61,23 @@ void merge_global_attributes(const Attributes& attributes, Attributes& merged) {
 
 class SeriesBuilder {
  public:
-  SeriesBuilder(const CfOptions& options, std::optional<ExistingDataset> existing_dataset)
+  SeriesBuilder(const SeriesOptions& options, SeriesProfile profile,
+                std::optional<ExistingDataset> existing_dataset)
       : is_append_(existing_dataset.has_value()),
-        has_variable_selection_(!options.variable_names.empty()),
-        series_{.options = options} {
+        has_variable_selection_(!options.cf_options.variable_names.empty()),
+        collects_questions_(options.collects_questions),
+        series_{.options = options.cf_options},
+        profile_(std::move(profile)),
+        linter_(profile_.get_profile(), existing_dataset ? &existing_dataset->suffix : nullptr) {
+    series_.options.profile = profile_.get_profile();
     if (existing_dataset) {
       series_.dataset = std::move(existing_dataset->suffix);
       load_all_steps_ = std::move(existing_dataset->load_all_steps);
       series_.stored_variable_count = series_.dataset.variables.size();
       packings_.resize(series_.stored_variable_count);
     }
-    if (options.variable_names.empty()) {
+    profile_.apply_to_stored_variables(series_.dataset);
+    if (!has_variable_selection_) {
       series_.options.variable_names = list_variable_names(series_.dataset);
     }
   }
@@ -77,9 +85,11 @@ class SeriesBuilder {
   Status add_file(const std::filesystem::path& path) {
     NEARCUT_ASSIGN_OR_RETURN(SourceStamp stamp, read_source_stamp(path));
     const SourceFile& source = series_.files.emplace_back(SourceFile{path, std::move(stamp)});
-    Result<CfFile> file = open_cf_file(path, series_.options);
+    const auto add_path = std::bind_front(add_source_path, std::cref(source));
+    NEARCUT_ASSIGN_OR_RETURN(ArraySource arrays, open_array_source(path).map_error(add_path));
+    Result<CfFile> file = decode_cf_file(arrays, path.filename().string(), series_.options);
     if (!file) {
-      return skip_file_of_new_variables(add_source_path(source, file.error()));
+      return skip_file_of_new_variables(add_path(file.error()));
     }
     const std::string reference = is_append_ ? fmt::format("dataset '{}'", series_.dataset.name)
                                              : fmt::format("'{}'", earliest_path_);
@@ -87,7 +97,11 @@ class SeriesBuilder {
       return make_error(status.error().code, "'{}' conflicts with {}: {}", source.path, reference,
                         status.error().message);
     }
-    array_names_.insert(file->array_names.begin(), file->array_names.end());
+    NEARCUT_RETURN_IF_ERROR(linter_.check_file(source.path, arrays, *file).map_error(add_path));
+    if (!collects_questions_) {
+      NEARCUT_RETURN_IF_ERROR(check_no_open_questions(linter_.get_questions()));
+    }
+    profile_.record_file(*file);
     if (!has_variable_selection_) {
       series_.unloaded_names.insert(file->unselected_names.begin(), file->unselected_names.end());
     }
@@ -97,7 +111,7 @@ class SeriesBuilder {
       }
     }
     for (const CfVariable& variable : file->variables) {
-      NEARCUT_RETURN_IF_ERROR(add_steps(file->axes.time, variable));
+      NEARCUT_RETURN_IF_ERROR(add_steps(*file, variable));
     }
     return {};
   }
@@ -110,7 +124,7 @@ class SeriesBuilder {
     if (series_.files.empty()) {
       return make_error(ErrorCode::invalid_argument, "found no NetCDF file and no Zarr store");
     }
-    NEARCUT_RETURN_IF_ERROR(check_override_names(series_.options, array_names_));
+    NEARCUT_RETURN_IF_ERROR(profile_.check_names());
     const std::vector<std::string> names = list_variable_names(series_.dataset);
     for (const std::string& name : series_.options.variable_names) {
       if (!find_name(names, name)) {
@@ -129,6 +143,13 @@ class SeriesBuilder {
       NEARCUT_RETURN_IF_ERROR(load_omitted_steps());
     }
     NEARCUT_RETURN_IF_ERROR(build_time_axis());
+    for (std::size_t index = series_.stored_variable_count; index < packings_.size(); ++index) {
+      DatasetVariable& variable = series_.dataset.variables[index];
+      profile_.apply_to_new_variable(packings_[index].begin()->second,
+                                     linter_.find_value_range(variable.name), variable);
+    }
+    series_.dataset.source_profile = profile_.format_for_storage();
+    series_.open_questions = linter_.get_questions();
     for (const auto& [warning, path] : warning_paths_) {
       series_.warnings.push_back(fmt::format("'{}': {}", path, warning));
     }
@@ -145,6 +166,8 @@ class SeriesBuilder {
     /// One element per variable.
     std::vector<std::int32_t> file_indices;
     bool is_stored = false;
+    /// True if the bounds may be the first and last samples of a longer period.
+    bool may_have_sample_bounds = false;
     /// See CfAxis.
     std::optional<double> literal_time;
     std::optional<std::pair<double, double>> unconverted_bounds;
@@ -216,10 +239,7 @@ class SeriesBuilder {
       NEARCUT_RETURN_IF_ERROR(align_to_grid(file, dataset.grid));
     }
     NEARCUT_RETURN_IF_ERROR(merger_.merge_levels(file.axes.level.axis));
-    for (CfVariable& variable : file.variables) {
-      if (find_name(series_.options.replaced_standard_names, variable.metadata.name)) {
-        variable.metadata.attributes.erase("standard_name");
-      }
+    for (const CfVariable& variable : file.variables) {
       NEARCUT_RETURN_IF_ERROR(merge_variable(variable.metadata));
     }
     if (is_append_) {
@@ -255,7 +275,8 @@ class SeriesBuilder {
     return exists ? entry->second : steps_[time_value];
   }
 
-  Status add_steps(const CfAxis& source_time, const CfVariable& variable) {
+  Status add_steps(const CfFile& file, const CfVariable& variable) {
+    const CfAxis& source_time = file.axes.time;
     const Axis& time = source_time.axis;
     const auto file_index = static_cast<std::int32_t>(series_.files.size() - 1);
     const std::size_t variable_index = find_variable_index(variable.metadata.name);
@@ -282,6 +303,9 @@ class SeriesBuilder {
       }
       if (!time.lower_bounds.empty()) {
         step.bounds = {time.lower_bounds[index], time.upper_bounds[index]};
+        step.may_have_sample_bounds = source_time.has_stated_bounds &&
+                                      file.attributes.contains("CDO") &&
+                                      !series_.options.profile.step_period;
       }
       if (!source_time.unconverted_bounds.empty()) {
         step.unconverted_bounds = source_time.unconverted_bounds[index];
@@ -312,6 +336,7 @@ class SeriesBuilder {
     for (std::int64_t index = 0; index < stored_time.size(); ++index) {
       Step& step = steps_[stored_time.values[index]];
       step.is_stored = true;
+      step.may_have_sample_bounds = stored_time.has_ambiguous_durations;
       if (!stored_time.lower_bounds.empty()) {
         step.bounds = {stored_time.lower_bounds[index], stored_time.upper_bounds[index]};
       }
@@ -380,6 +405,7 @@ class SeriesBuilder {
     Axis corrected = time;
     correct_time_axis(dataset.grid.calendar, corrected);
     Axis merged = truncate_axis(corrected, 0);
+    merged.has_ambiguous_durations = has_ambiguous_durations(corrected);
     for (std::int64_t index = 0; index < time.size(); ++index) {
       append_axis_cell(series_.is_step_stored[index] ? time : corrected, index, merged);
     }
@@ -388,6 +414,20 @@ class SeriesBuilder {
     dataset.free_segment_time = 0;
     dataset.extents.clear();
     return {};
+  }
+
+  /// `time` has the elements of `steps_`.
+  bool has_ambiguous_durations(const Axis& time) const {
+    if (time.lower_bounds.empty() || series_.options.profile.step_period == StepPeriod::bounds) {
+      return false;
+    }
+    std::size_t index = 0;
+    return (time.has_ambiguous_durations && series_.dataset.omitted_step_count > 0) ||
+           std::ranges::any_of(steps_, [&](const auto& entry) {
+             ++index;
+             return entry.second.may_have_sample_bounds &&
+                    has_isolated_bounds(series_.dataset.grid.calendar, time, index - 1);
+           });
   }
 
   /// Sets the file and the packing of one variable for every step. A step may lack the variable if
@@ -488,15 +528,17 @@ class SeriesBuilder {
 
   const bool is_append_;
   const bool has_variable_selection_;
+  const bool collects_questions_;
   std::function<Result<Dataset>()> load_all_steps_;
   /// Until build_time_axis(), its time axis is that of the earliest file or the existing dataset.
   SourceSeries series_;
+  SeriesProfile profile_;
+  SourceLinter linter_;
   /// For each variable, the packing that applies from a file index on.
   std::vector<std::map<std::int32_t, Packing>> packings_;
   MetadataMerger merger_;
   std::map<double, Step> steps_;
   std::string earliest_path_;
-  std::set<std::string> array_names_;
   /// The first file that caused each warning.
   std::map<std::string, std::string> warning_paths_;
 };
@@ -504,10 +546,16 @@ class SeriesBuilder {
 }  // namespace
 
 Result<SourceSeries> scan_source_series(const std::vector<std::filesystem::path>& paths,
-                                        const CfOptions& options,
+                                        const SeriesOptions& options,
                                         std::optional<ExistingDataset> existing_dataset,
                                         const std::function<void(std::size_t)>& report_progress) {
-  SeriesBuilder builder(options, std::move(existing_dataset));
+  const SourceProfile changes =
+      match_standard_name_keys(options.cf_options.profile, paths.empty() ? "" : paths.front());
+  NEARCUT_ASSIGN_OR_RETURN(
+      SeriesProfile profile,
+      SeriesProfile::create(changes, options.replaces_stored_profile,
+                            existing_dataset ? &existing_dataset->suffix : nullptr));
+  SeriesBuilder builder(options, std::move(profile), std::move(existing_dataset));
   for (std::size_t index = 0; index < paths.size(); ++index) {
     NEARCUT_RETURN_IF_ERROR(builder.add_file(paths[index]));
     if (report_progress) {

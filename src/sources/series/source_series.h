@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sources/cf/cf_file.h"
+#include "sources/profile/open_question.h"
 #include "sources/series/source_stamp.h"
 
 namespace nearcut {
@@ -20,6 +21,15 @@ struct SourceFile {
   std::string path;
   /// From before the file was first read.
   SourceStamp stamp;
+};
+
+struct SeriesOptions {
+  /// Its profile has only the fields that the user gave, which change the stored profile.
+  CfOptions cf_options;
+  /// True if that profile is complete, so that the stored one does not apply.
+  bool replaces_stored_profile = false;
+  /// True to list the open questions of all files, instead of refusing the first file with any.
+  bool collects_questions = false;
 };
 
 /// Source files that form one dataset. Holds no file open.
@@ -42,7 +52,10 @@ struct SourceSeries {
   /// Is set if a file has only `unloaded_names`. The series is then incomplete: the caller must
   /// scan again with those names, or return this error.
   std::optional<Error> skipped_file_error;
+  /// Has the profile that applies.
   CfOptions options;
+  /// Empty unless SeriesOptions::collects_questions is set.
+  std::vector<OpenQuestion> open_questions;
   /// The decompressed size of the largest source chunk.
   std::size_t max_chunk_bytes = 0;
   std::vector<std::string> warnings;
@@ -60,10 +73,10 @@ struct ExistingDataset {
 /// grid, unless the series continues `existing_dataset`. Its steps are then part of the series, and
 /// keep their times and bounds.
 ///
-/// Every error names the file: one that is unreadable, repeats a time step, lacks a variable, or
-/// conflicts with the others.
+/// Every error names the file: one that is unreadable, repeats a time step, lacks a variable,
+/// raises an open question, or conflicts with the others.
 [[nodiscard]] Result<SourceSeries> scan_source_series(
-    const std::vector<std::filesystem::path>& paths, const CfOptions& options,
+    const std::vector<std::filesystem::path>& paths, const SeriesOptions& options,
     std::optional<ExistingDataset> existing_dataset = std::nullopt,
     const std::function<void(std::size_t scanned_count)>& report_progress = {});
 

@@ -1,4 +1,4 @@
-"""Sources whose `history` or options decide how their bounds and integers are read."""
+"""Sources from CDO and NCO whose bounds and integers have two readings, or resemble such."""
 
 import subprocess
 
@@ -18,7 +18,7 @@ def test_combination_of_displaced_climatologies_is_refused(archive, operator):
     command = ["cdo", "-s", "copy", "runoff.nc", archive.directory / "a.nc"]
     subprocess.run(command, cwd=path.parent, check=True)
 
-    with pytest.raises(RuntimeError, match="names a climatology"):
+    with pytest.raises(RuntimeError, match="If the steps are a climatology"):
         archive.load_values()
 
 
@@ -37,7 +37,7 @@ def test_values_packed_by_ncpdq_stay_signed(archive, valid_max):
     path = archive.write_values(values, {"valid_range": np.float32([0, valid_max])})
     subprocess.run(["ncpdq", "-O", path, path], check=True)
 
-    with pytest.raises(RuntimeError, match="v=unpacked if they are signed"):
+    with pytest.raises(RuntimeError, match="signed, pass .* v=unpacked"):
         archive.load_values()
     assert_allclose(archive.load_values("--valid-range", "v=unpacked"), values, atol=0.01)
 
@@ -45,7 +45,7 @@ def test_values_packed_by_ncpdq_stay_signed(archive, valid_max):
 @pytest.mark.parametrize("options", [["-Oa"], ["-O", "--reorder"]], ids="".join)
 def test_reordered_file_keeps_its_range(archive, options):
     attributes = {"valid_range": np.int16([-300, 4500]), "scale_factor": 0.01, "add_offset": 0.0}
-    stored = np.int16(RAMP * 5000)
+    stored = np.append(np.int16(RAMP * 4500), np.int16([4600, 4700, 9999]))
     path = archive.write_values(stored, attributes)
     subprocess.run(["ncpdq", *options, "time,lon,lat", path, path], check=True)
 
@@ -67,17 +67,15 @@ def test_anomaly_of_running_means_is_loaded(archive):
     chain = ["-ymonsub", "-runmean,13", path, "-ymonmean", path, archive.directory / "a.nc"]
     subprocess.run(["cdo", "-s", "-L", "--timestat_date", "last", *chain], check=True)
 
-    assert archive.load_values().size == 36
+    assert archive.load_values("--step-period", "bounds").size == 36
 
 
 def test_remedy_for_a_repacked_integer_range_works(archive):
     values = np.float32(RAMP * 100 + 1)
     path = archive.write_values(values, {"valid_range": np.int32([0, 50000])})
     subprocess.run(["ncpdq", "-O", path, path], check=True)
-    with pytest.raises(RuntimeError) as refusal:
-        archive.load_values()
 
-    options = str(refusal.value).partition("; pass ")[2].partition(" if they")[0].split()
+    options = archive.list_readings()[0]
 
     assert_allclose(archive.load_values(*options), values, atol=0.01)
 

@@ -1,4 +1,4 @@
-#include "catalog/records/dataset_migration.h"
+#include "grid/name_conventions.h"
 
 #include <algorithm>
 #include <array>
@@ -108,7 +108,7 @@ VariableKind infer_kind(const DatasetVariable& variable) {
 
 }  // namespace
 
-void migrate_variable_meaning(DatasetVariable& variable) {
+void infer_variable_meaning(DatasetVariable& variable) {
   variable.kind = infer_kind(variable);
   variable.scale = infer_scale(variable);
 }

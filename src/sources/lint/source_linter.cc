@@ -1,0 +1,183 @@
+#include "sources/lint/source_linter.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "grid/appended_attributes.h"
+#include "grid/metadata_corrections.h"
+#include "grid/step_copying.h"
+#include "sources/cf/meaning_proposal.h"
+#include "sources/lint/axis_lint.h"
+#include "sources/lint/missing_value_lint.h"
+#include "sources/lint/packing_lint.h"
+#include "sources/lint/range_lint.h"
+#include "sources/profile/profile_options.h"
+
+namespace nearcut {
+namespace {
+
+/// One thread scans a series. Of the files with one packing, it therefore samples only the first
+/// few and then every kSampledFileInterval-th, which covers the seasons of a daily archive.
+constexpr std::int64_t kLeadingSampledFileCount = 4;
+constexpr std::int64_t kSampledFileInterval = 32;
+
+using FieldCheck = LintResult (*)(const LintedField&);
+
+std::vector<FieldCheck> list_field_checks(const VariableProfile& profile, bool is_sampled) {
+  std::vector<FieldCheck> checks{check_packing_synonyms, check_hdf4_calibration};
+  if (is_sampled) {
+    checks.push_back(check_signedness);
+  }
+  checks.push_back(check_range_type);
+  if (is_sampled) {
+    checks.push_back(check_range_against_sample);
+  }
+  if (!profile.fill_values) {
+    checks.insert(checks.end(), {check_implied_fill_value, check_absent_chunks,
+                                 check_rounded_fill_values, check_converted_sentinels});
+    if (is_sampled) {
+      checks.push_back(check_flags_among_values);
+    }
+  }
+  return checks;
+}
+
+/// Asks about physical units that only one of a file and the earlier ones states.
+LintResult check_absent_units(const LintedField& field, const std::string& earlier_units) {
+  const auto units = get_attribute<std::string>(field.decoded.metadata.attributes, "units");
+  const std::string& stated = units.empty() ? earlier_units : units;
+  if (units.empty() == earlier_units.empty() || field.profile.attributes.contains("units") ||
+      !(stated == "%" || is_described_as_quantity({{"units", stated}}, Packing()))) {
+    return std::nullopt;
+  }
+  return make_field_question(
+      field,
+      fmt::format("has {}, but the earlier steps have {}; values in other units must be converted "
+                  "first",
+                  units.empty() ? "no units" : fmt::format("the units '{}'", units),
+                  units.empty() ? fmt::format("'{}'", earlier_units) : "none"),
+      {{fmt::format("all values are in '{}'", stated),
+        {make_field_option(field, "--units", "=" + stated)}}});
+}
+
+}  // namespace
+
+SourceLinter::SourceLinter(SourceProfile profile, const Dataset* existing)
+    : profile_(std::move(profile)), has_stored_grid_(existing != nullptr) {
+  if (existing == nullptr) {
+    return;
+  }
+  for (const DatasetVariable& variable : existing->variables) {
+    const auto units = get_attribute<std::string>(variable.attributes, "units");
+    const auto appended_units =
+        get_attribute<std::string>(variable.attributes, std::string(kAppendedPrefix) + "units");
+    histories_[variable.name] = {.is_stored = true,
+                                 .units = units.empty() ? appended_units : units};
+  }
+}
+
+Status SourceLinter::check_file(const std::string& path, const ArraySource& source,
+                                const CfFile& file) {
+  path_ = path;
+  for (const ReplacedAttribute& attribute : file.replaced_attributes) {
+    add_question(check_replaced_attribute(attribute));
+  }
+  if (!profile_.step_period) {
+    add_question(check_time_bounds(file.calendar, file.axes.time));
+  }
+  for (const CfAxis* horizontal : {&file.axes.lat, &file.axes.lon}) {
+    if (!has_stored_grid_ && !profile_.cell_edges.contains(horizontal->axis.name)) {
+      add_question(check_cell_edges(*horizontal));
+    }
+  }
+  for (const CfVariable& variable : file.variables) {
+    if (std::ranges::count(questions_, variable.metadata.name, &OpenQuestion::subject) == 0) {
+      NEARCUT_RETURN_IF_ERROR(check_variable(*source.find_array(variable.metadata.name)));
+    }
+  }
+  return {};
+}
+
+std::optional<std::pair<double, double>> SourceLinter::find_value_range(
+    const std::string& name) const {
+  const auto history = histories_.find(name);
+  if (history == histories_.end() || history->second.sample.valid_count == 0) {
+    return std::nullopt;
+  }
+  return std::pair(history->second.sample.minimum, history->second.sample.maximum);
+}
+
+Status SourceLinter::check_variable(const SourceArray& array) {
+  LintedField field{array, get_variable_profile(profile_, array.name)};
+  NEARCUT_ASSIGN_OR_RETURN(field.decoded, decode_array(array, field.profile));
+  const DatasetVariable& variable = field.decoded.metadata;
+  VariableHistory& history = histories_[array.name];
+  const bool is_scheduled = history.file_count < kLeadingSampledFileCount ||
+                            history.file_count % kSampledFileInterval == 0;
+  const bool is_sampled =
+      is_scheduled || !have_equal_parameters(*history.last_packing, field.get_packing());
+  ++history.file_count;
+  history.last_packing = field.get_packing();
+  if (!history.units) {
+    history.units = get_attribute<std::string>(variable.attributes, "units");
+  }
+  NEARCUT_ASSIGN_OR_RETURN(std::optional<OpenQuestion> question,
+                           check_absent_units(field, *history.units));
+  for (const FieldCheck check : list_field_checks(field.profile, is_sampled)) {
+    if (!question) {
+      NEARCUT_ASSIGN_OR_RETURN(question, check(field));
+    }
+  }
+  add_question(std::move(question));
+  if (is_scheduled && !history.is_stored && !field.profile.scale &&
+      history.sample.valid_count == 0 && does_magnitude_show_scale(variable)) {
+    NEARCUT_ASSIGN_OR_RETURN(history.sample, summarize_values(field.decoded, kSampleValueCount));
+  }
+  return {};
+}
+
+std::optional<OpenQuestion> SourceLinter::check_replaced_attribute(
+    const ReplacedAttribute& attribute) const {
+  const auto& [variable_name, name, stated_text] = attribute;
+  const VariableProfile profile = get_variable_profile(profile_, variable_name);
+  const auto known = profile.replaced_attributes.find(name);
+  if (stated_text.empty() || known == profile.replaced_attributes.end() ||
+      known->second.contains(stated_text) || known->second.size() >= kMaxReplacedTextCount) {
+    return std::nullopt;
+  }
+  const std::string subject = fmt::format("{}:{}", variable_name, name);
+  const bool is_attribute = profile.attributes.contains(name);
+  const std::string correction =
+      is_attribute
+          ? profile.attributes.at(name)
+          : format_fill_value_list(profile.fill_values.value_or(std::vector<ExactNumber>()));
+  const auto make_reading = [&](const char* condition, const std::string& text) {
+    return Reading{condition,
+                   {is_attribute ? OptionValue("--attribute", subject + "=" + text)
+                                 : OptionValue("--fill-value", variable_name + "=" + text)},
+                   fmt::format("{} is {}", name, text)};
+  };
+  std::string own_text = stated_text;
+  if (!is_attribute) {
+    std::ranges::replace(own_text, ' ', ',');
+  }
+  return OpenQuestion{
+      subject,
+      fmt::format("{} is '{}', but the profile corrects files that state {}; --profile with a file "
+                  "that lacks the correction ends it",
+                  subject, stated_text,
+                  known->second.empty() ? "nothing else"
+                                        : fmt::format("'{}'", fmt::join(known->second, "' or '"))),
+      {make_reading("the correction suits this file too", correction),
+       make_reading("the file is right", own_text)}};
+}
+
+void SourceLinter::add_question(std::optional<OpenQuestion> question) {
+  if (question && std::ranges::count(questions_, question->subject, &OpenQuestion::subject) == 0) {
+    questions_.emplace_back(*std::move(question)).path = path_;
+  }
+}
+
+}  // namespace nearcut
