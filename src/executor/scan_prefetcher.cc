@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "disk/disk_client.h"
+#include "grid/time_segments.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
 #include "scan/segment_load.h"
@@ -12,9 +13,15 @@ namespace {
 
 void add_task_input(const QueryPlan& plan, TaskId task, SegmentLoad& load) {
   const Source& source = plan.sources.front();
-  const SegmentPosition position = plan.describe_task(task).primary_segment;
+  const Dataset& dataset = *source.scan.dataset;
+  SegmentPosition position = plan.describe_task(task).primary_segment;
+  const std::vector<TimeSegment> segments = list_time_segments(
+      dataset, find_run_time(dataset, get_segment_region(dataset, position).time.begin));
   get_task_pipeline(plan, task).visit_source_regions([&](const Region& region) {
-    load.add_region(source.scan, position, to_dataset_region(source, region));
+    for (const TimeSegment& segment : segments) {
+      position.time = segment.position;
+      load.add_region(source.scan, position, to_dataset_region(source, region));
+    }
   });
 }
 

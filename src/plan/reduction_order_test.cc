@@ -7,6 +7,7 @@
 
 #include "filters/time/time_reducer.h"
 #include "plan/test_execution.h"
+#include "plan/tiling.h"
 #include "plan/time_windows.h"
 #include "plan/work_regions.h"
 #include "stream/result_buffer.h"
@@ -113,7 +114,7 @@ class RandomQueries {
 /// Makes the last stage the merge stage, with windows of at most `max_step_count` steps or one
 /// leaf.
 QueryPlan force_windows(QueryPlan plan, std::int64_t max_step_count) {
-  plan.merge_stage_index = plan.stages.size() - 1;
+  set_merge_stage(plan, plan.stages.size() - 1);
   plan.has_edge_partials = false;
   const auto ordinals = find_time_reduction(plan)->get_segment_ordinals();
   plan.task_tiling = {divide_windows(std::array<std::int64_t, 2>{0, std::ssize(ordinals)},
@@ -122,7 +123,7 @@ QueryPlan force_windows(QueryPlan plan, std::int64_t max_step_count) {
 }
 
 QueryPlan remove_merge_stage(QueryPlan plan) {
-  plan.merge_stage_index.reset();
+  set_merge_stage(plan, std::nullopt);
   plan.has_edge_partials = false;
   return plan;
 }
@@ -179,6 +180,29 @@ TEST(ReductionOrderTest, TaskSizeAndMergeStageChangeNoBit) {
                 0)
           << plan.query_text << " max_step_count=" << max_step_count;
     }
+  }
+}
+
+TEST(ReductionOrderTest, MergeStageChangesNoBitOfASpatialReduction) {
+  for (std::uint32_t seed = 0; seed < 24; ++seed) {
+    RandomQueries random(seed);
+    const PlanCatalog catalog =
+        make_catalog(90, 4, BlockShape{random.draw_integer(5, 40), random.draw_integer(7, 20), 19});
+    const std::string box = random.draw_area();
+    const std::string_view prefix = random.draw_choice(
+        {"", R"({"name": "regrid", "resolution": 6, "min_valid_fraction": 0.5},)"});
+    const std::string_view reducer = random.draw_choice(
+        {R"({"name": "reduce_space", "statistics": ["mean", "sum", "std"]})",
+         R"({"name": "reduce_space", "axes": ["lat"]})",
+         R"({"name": "reduce_space", "axes": ["lon"], "weights": "equal"})",
+         R"({"name": "histogram", "bins": 5, "range": [270, 305], "weights": "area",
+             "per_time_step": true})"});
+    const std::string_view suffix = random.draw_choice({"", R"(,{"name": "reduce_time"})"});
+    const QueryPlan plan = plan_chain(catalog, box, fmt::format("{}{}{}", prefix, reducer, suffix));
+
+    EXPECT_EQ(count_differing_cells(compute_cells(plan), compute_cells(remove_merge_stage(plan))),
+              0)
+        << plan.query_text;
   }
 }
 

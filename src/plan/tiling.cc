@@ -10,6 +10,7 @@
 #include "grid/time_segments.h"
 #include "plan/executor.h"
 #include "plan/sources.h"
+#include "plan/tile_leaves.h"
 #include "plan/time_windows.h"
 #include "plan/work_regions.h"
 #include "stream/region_traversal.h"
@@ -38,9 +39,9 @@ constexpr std::uint64_t kMinTaskBytes = 2 * kMebibyte;
 constexpr std::int64_t kMinJoinedWindowCount = 4;
 constexpr double kMinJoinedPartialBytes = 16 * kKibibyte;
 constexpr double kMaxJoinedPartialBytes = kMebibyte;
-/// Each further window adds a period that must be merged, so a query with edge partials has a task
-/// per run from this number of runs on.
-constexpr std::int64_t kMinEdgePartialRunCount = 128;
+/// Each further window adds a partial to be merged, so a query with large partials of periods has a
+/// task per run from this number of runs on.
+constexpr std::int64_t kMinPeriodRunCount = 128;
 
 /// A query with fewer tasks has its longer tasks divided, if that adds little to its CPU time.
 constexpr double kTargetTaskCount = 32;
@@ -422,20 +423,28 @@ bool merges_several_periods(const QueryPlan& plan) {
   return reducer.get_merge_axes().time && reducer.get_output_schema().grid.time->size() > 1;
 }
 
+bool has_large_period_partials(const QueryPlan& plan, const WorkSize& size) {
+  return merges_several_periods(plan) && !plan.has_edge_partials &&
+         size.partial_bytes > std::max(kTargetPeriodPartialBytes,
+                                       size.get_task_chunk_bytes() / kMinInputBytesPerPartialByte);
+}
+
 bool exceeds_memory_target(const QueryPlan& plan, const WorkSize& size) {
   return size.get_fraction_of_limit() > 1 ||
          size.memory_bytes >
              kTargetWorkBytes + static_cast<double>(get_external_memory_bytes(plan)) ||
-         (merges_several_periods(plan) && !plan.has_edge_partials &&
-          size.partial_bytes >
-              std::max(kTargetPeriodPartialBytes,
-                       size.get_task_chunk_bytes() / kMinInputBytesPerPartialByte));
+         has_large_period_partials(plan, size);
+}
+
+bool has_run_count(const QueryPlan& plan, std::int64_t min_count) {
+  return plan.input_segment_count >=
+         min_count * plan.sources.front().scan.dataset->layout.run_length;
 }
 
 /// `size` is that of a task per segment.
 bool needs_task_per_run(const QueryPlan& plan, const WorkSize& size) {
-  const std::int64_t run_length = plan.sources.front().scan.dataset->layout.run_length;
-  return plan.input_segment_count >= kMinRunCount * run_length ||
+  return has_run_count(plan,
+                       has_large_period_partials(plan, size) ? kMinPeriodRunCount : kMinRunCount) ||
          plan.chunk_bytes < kMinTaskBytes * plan.input_segment_count ||
          size.get_merge_cost() > size.total_chunk_bytes / 3;
 }
@@ -507,8 +516,7 @@ std::vector<TiledAxis> choose_task_windows(QueryPlan& plan, std::int64_t max_ste
     return axes;
   }
   if (!join_period_tiles(plan, size)) {
-    const std::int64_t run_length = plan.sources.front().scan.dataset->layout.run_length;
-    if (!has_run_tasks && plan.input_segment_count >= kMinEdgePartialRunCount * run_length) {
+    if (!has_run_tasks && has_run_count(plan, kMinPeriodRunCount)) {
       start_windows(Boundary::run);
     }
     if (separate_period_tiles(plan, *periods)) {
@@ -523,7 +531,7 @@ std::vector<TiledAxis> choose_task_windows(QueryPlan& plan, std::int64_t max_ste
 
 Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index,
                                std::int64_t max_step_count) {
-  plan.merge_stage_index = merge_stage_index;
+  set_merge_stage(plan, merge_stage_index);
   WorkSize size;
   const std::vector<TiledAxis> axes = choose_task_windows(plan, max_step_count, size);
   while (exceeds_memory_target(plan, size) && bisect_best_axis(plan, axes, compare_memory, size)) {
@@ -609,6 +617,28 @@ void discount_unread_chunks(QueryPlan& plan) {
 
 }  // namespace
 
+void set_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index) {
+  plan.merge_stage_index = merge_stage_index;
+  for (std::size_t index = 0; index < plan.stages.size(); ++index) {
+    Stage& stage = plan.stages[index];
+    stage.plan = unwrap_tile_leaf_plan(stage.plan);
+    const MergeAxes axes = stage.plan->get_merge_axes();
+    if (index == merge_stage_index || axes.time || !axes.any()) {
+      continue;
+    }
+    const auto cut_tiles = [](bool is_merged, const std::vector<Boundary>& boundaries,
+                              std::int64_t max_extent) {
+      Edges edges = cut_at_boundaries(boundaries, Boundary::segment);
+      return is_merged ? limit_extent({&edges, &boundaries}, max_extent) : Edges();
+    };
+    Edges lat_edges = cut_tiles(axes.lat, stage.input_schema->lat_boundaries, INT64_MAX);
+    Edges lon_edges = cut_tiles(axes.lon, stage.input_schema->lon_boundaries, kMaxTileWidth);
+    if (std::max(lat_edges.size(), lon_edges.size()) > 2) {
+      stage.plan = create_tile_leaf_plan(stage.plan, std::move(lat_edges), std::move(lon_edges));
+    }
+  }
+}
+
 void choose_tiling(QueryPlan& plan) {
   // Merging at an earlier reducer gives more and shorter tasks, so a later one must save this
   // factor.
@@ -617,7 +647,7 @@ void choose_tiling(QueryPlan& plan) {
   std::optional<Candidate> best;
   for (std::size_t index = 0; index <= plan.stages.size(); ++index) {
     const bool is_stage = index < plan.stages.size();
-    if (is_stage && !plan.stages[index].plan->get_merge_axes().any()) {
+    if (is_stage && !unwrap_tile_leaf_plan(plan.stages[index].plan)->get_merge_axes().any()) {
       continue;
     }
     Candidate candidate = choose_time_windows(plan, is_stage ? std::optional(index) : std::nullopt);
@@ -629,7 +659,7 @@ void choose_tiling(QueryPlan& plan) {
       break;
     }
   }
-  plan.merge_stage_index = best->merge_stage_index;
+  set_merge_stage(plan, best->merge_stage_index);
   plan.result_tiling = std::move(best->result_tiling);
   plan.task_tiling = std::move(best->task_tiling);
   plan.has_edge_partials = best->has_edge_partials;

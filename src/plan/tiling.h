@@ -9,4 +9,7 @@ namespace nearcut {
 /// partials name result segments and tasks by their indices.
 void choose_tiling(QueryPlan& plan);
 
+/// Sets the merge stage, and lets every other spatial reducer merge its tiles by itself.
+void set_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index);
+
 }  // namespace nearcut

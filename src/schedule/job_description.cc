@@ -7,6 +7,7 @@
 #include "grid/time_segments.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
+#include "stream/region_traversal.h"
 
 namespace nearcut {
 namespace {
@@ -53,9 +54,9 @@ bool can_share_scans(const QueryPlan& plan, const ChainProfile& profile) {
 
 ScanKey make_scan_key(const QueryPlan& plan, const ChainProfile& profile,
                       const SegmentPosition& position) {
-  const Region region = get_segment_region(*plan.sources.front().scan.dataset, position);
-  return {profile.scan_box.dataset_hash,
-          {region.time.begin, position.level, position.lat, position.lon}};
+  const Dataset& dataset = *plan.sources.front().scan.dataset;
+  const IndexRange run = find_run_time(dataset, get_segment_region(dataset, position).time.begin);
+  return {profile.scan_box.dataset_hash, {run.begin, position.level, position.lat, position.lon}};
 }
 
 ScanBox make_scan_box(const QueryPlan& plan) {
@@ -66,7 +67,7 @@ ScanBox make_scan_box(const QueryPlan& plan) {
   const std::int64_t lon_count = dataset.grid.lon->size();
   const auto locate_cell = [&](std::int64_t time, std::int64_t level, std::int64_t lat,
                                std::int64_t lon) {
-    return AxisValues{find_time_segment(dataset, source.time_offset + time).time.begin,
+    return AxisValues{find_run_time(dataset, source.time_offset + time).begin,
                       source.level_offset + level, (source.lat_offset + lat) / shape.lat,
                       wrap_index(source.lon_offset + lon, lon_count) / shape.lon};
   };
@@ -169,6 +170,14 @@ std::vector<std::int64_t> PlannedJob::list_run_segment_ids(TaskId task) const {
 
 ScanKey PlannedJob::get_scan_key(TaskId task) const {
   return make_scan_key(*plan_, profile_, plan_->describe_task(task).primary_segment);
+}
+
+IndexRange PlannedJob::get_scan_steps(TaskId task) const {
+  std::optional<Region> bounds;
+  visit_merged_source_regions(get_task_pipeline(*plan_, task), [&](const Region& region, double) {
+    bounds = extend_bounds(bounds, region);
+  });
+  return shift_range(bounds.value_or(Region()).time, plan_->sources.front().time_offset);
 }
 
 std::size_t PlannedJob::get_work_memory_bytes(const Work& work) const {

@@ -106,6 +106,9 @@ class JobDescription {
   [[nodiscard]] virtual std::vector<std::int64_t> list_run_segment_ids(TaskId task) const = 0;
   /// Returns TaskLocation::scan_key, also on a node that does not coordinate the job.
   [[nodiscard]] virtual ScanKey get_scan_key(TaskId task) const = 0;
+  /// Returns the time steps of the dataset that the task reads. By default, all tasks read the
+  /// same.
+  [[nodiscard]] virtual IndexRange get_scan_steps(TaskId /*task*/) const { return {0, 1}; }
 
   [[nodiscard]] virtual std::size_t get_work_memory_bytes(const Work& work) const = 0;
   [[nodiscard]] virtual std::size_t get_partial_memory_bytes(std::int64_t segment_id) const = 0;
@@ -135,6 +138,7 @@ class PlannedJob : public JobDescription {
   [[nodiscard]] TaskLocation locate_task(TaskId task) const override;
   [[nodiscard]] std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override;
   [[nodiscard]] ScanKey get_scan_key(TaskId task) const override;
+  [[nodiscard]] IndexRange get_scan_steps(TaskId task) const override;
   [[nodiscard]] std::size_t get_work_memory_bytes(const Work& work) const override;
   [[nodiscard]] std::size_t get_partial_memory_bytes(std::int64_t segment_id) const override;
   [[nodiscard]] std::size_t get_frame_memory_bytes(const Block& frame) const override;

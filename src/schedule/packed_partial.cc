@@ -17,7 +17,7 @@ constexpr std::size_t kGroupBytes = kGroupWordCount * sizeof(Word);
 /// These bits are 0 in a pair of 32-bit counts below 256, which packs into 2 bytes.
 constexpr Word kWideBits = 0xffff'ff00'ffff'ff00;
 constexpr std::size_t kNarrowWordBytes = 2;
-constexpr std::size_t kMinPackedPartialBytes = 64 * kKibibyte;
+constexpr std::size_t kMinPackedPartialBytes = 4 * kKibibyte;
 constexpr std::array<Word, 2> kMarker = {0x7ff4'6e63'7061'636b, 0xb1d3'58e7'29c4'0fa6};
 
 /// Groups follow, and then one word of padding, so that every load and store can be a whole word.

@@ -10,17 +10,17 @@ namespace nearcut {
 /// One value each for time, level, latitude and longitude.
 using AxisValues = std::array<std::int64_t, 4>;
 
-/// Identifies an input segment, equally in all jobs.
+/// Identifies a run of input segments, equally in all jobs.
 struct ScanKey {
   /// A hash of the dataset and its version.
   std::uint64_t dataset_hash = 0;
-  /// The SegmentPosition, with the segment's first time index in place of its time position.
+  /// A SegmentPosition, with the run's first time index in place of its time position.
   AxisValues indices{};
 
   auto operator<=>(const ScanKey&) const = default;
 };
 
-/// The input segments between two corners, inclusive.
+/// The runs between two corners, inclusive.
 struct ScanBox {
   std::uint64_t dataset_hash = 0;
   AxisValues first{};

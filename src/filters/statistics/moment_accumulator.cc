@@ -395,13 +395,15 @@ void accumulate_row_total(const MomentAccumulator& state, std::int64_t index,
 /// Follows the updates that read the previous weights.
 HWY_INLINE void merge_other_arrays(const MomentAccumulator& left, const MomentAccumulator& right,
                                    std::size_t index, DoubleMask mask) {
-  for (const auto array :
-       {&MomentAccumulator::weights, &MomentAccumulator::squared_deviations,
-        &MomentAccumulator::squared_covariate_deviations, &MomentAccumulator::deviation_products}) {
-    if (!(left.*array).empty()) {
-      add_where(mask, load_cells(right.*array, index), &(left.*array)[index]);
+  const auto add_array = [&](std::span<double> sums, std::span<double> addends) HWY_ATTR {
+    if (!sums.empty()) {
+      add_where(mask, load_cells(addends, index), &sums[index]);
     }
-  }
+  };
+  add_array(left.weights, right.weights);
+  add_array(left.squared_deviations, right.squared_deviations);
+  add_array(left.squared_covariate_deviations, right.squared_covariate_deviations);
+  add_array(left.deviation_products, right.deviation_products);
   if (!left.minima.empty()) {
     update_extrema<select_smaller>(mask, load_cells(right.minima, index), &left.minima[index]);
   }
@@ -410,7 +412,7 @@ HWY_INLINE void merge_other_arrays(const MomentAccumulator& left, const MomentAc
   }
 }
 
-void merge_moments(const MomentAccumulator left, const MomentAccumulator right) {
+HWY_INLINE void merge_arrays(const MomentAccumulator& left, const MomentAccumulator& right) {
   const DoubleVector zeros = hn::Zero(kDoubles);
   const std::size_t cell_count = left.counts.size();
   for (std::size_t index = 0; index < cell_count; index += kDoubleLaneCount) {
@@ -436,6 +438,16 @@ void merge_moments(const MomentAccumulator left, const MomentAccumulator right) 
       update_sums(left, index, mask, load_sums(right, index));
     }
     merge_other_arrays(left, right, index, mask);
+  }
+}
+
+void merge_moments(const MomentAccumulator left, const MomentAccumulator right) {
+  // The loop of the most common statistics has no tests for other arrays.
+  if (find_array_set(left, {}) == ArraySet::sums) {
+    merge_arrays({.counts = left.counts, .sums = left.sums},
+                 {.counts = right.counts, .sums = right.sums});
+  } else {
+    merge_arrays(left, right);
   }
 }
 

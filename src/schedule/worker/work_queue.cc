@@ -30,6 +30,27 @@ bool is_backlogged(const WorkerExecution& execution) {
          execution.get_work().output == WorkOutput::result;
 }
 
+/// A halo in time does not count.
+bool overlap_in_time(IndexRange left, IndexRange right) {
+  return 2 * intersect_ranges(left, right).size() > std::min(left.size(), right.size());
+}
+
+/// Tasks of other segments of the run join only a task that reads those too. Otherwise they would
+/// hold memory without sharing a chunk.
+void keep_overlapping_tasks(const WorkerExecution& first,
+                            std::vector<WorkerExecution*>& candidates) {
+  IndexRange steps = first.get_scan_steps();
+  for (const WorkerExecution* candidate : candidates) {
+    if (const IndexRange other = candidate->get_scan_steps();
+        overlap_in_time(first.get_scan_steps(), other)) {
+      steps = {std::min(steps.begin, other.begin), std::max(steps.end, other.end)};
+    }
+  }
+  std::erase_if(candidates, [&](const WorkerExecution* candidate) {
+    return !overlap_in_time(steps, candidate->get_scan_steps());
+  });
+}
+
 }  // namespace
 
 void WorkQueue::add_execution(WorkerExecution& execution) {
@@ -114,6 +135,7 @@ std::vector<WorkerExecution*> WorkQueue::select_scan_members(WorkerExecution& fi
   std::erase_if(candidates, [&](const WorkerExecution* candidate) {
     return candidate == &first || !can_join_scan(*candidate, first);
   });
+  keep_overlapping_tasks(first, candidates);
   // Tasks of one job need different chunks, so they gain nothing from each other.
   if (std::ranges::all_of(candidates, [&](const WorkerExecution* candidate) {
         return candidate->get_job().group == first.get_job().group;

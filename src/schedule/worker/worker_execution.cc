@@ -54,6 +54,7 @@ WorkerExecution::WorkerExecution(SchedulerContext& context, SiblingMerger& merge
       command.action() == wire::StartExecution::RUN_WORK && work_.input == WorkInput::segments &&
       command.cut_index() == profile.task_stage_count) {
     scan_key_ = job_->description->get_scan_key(work_.task);
+    scan_steps_ = job_->description->get_scan_steps(work_.task);
   }
 }
 

@@ -48,6 +48,8 @@ class WorkerExecution {
   }
   /// Returns nothing if the work cannot share a scan.
   [[nodiscard]] const std::optional<ScanKey>& get_scan_key() const { return scan_key_; }
+  /// Requires a scan key.
+  [[nodiscard]] IndexRange get_scan_steps() const { return scan_steps_; }
   [[nodiscard]] std::uint32_t get_placement_rank() const { return command_.placement_rank(); }
   [[nodiscard]] WorkId get_scan_id() const { return scan_id_; }
   /// Returns the slots that its user is charged while the work runs. Reading is about 2/3 of the
@@ -119,6 +121,7 @@ class WorkerExecution {
   /// Set together with `mergeable_bytes_`.
   std::optional<MergeTree> merge_tree_;
   std::optional<ScanKey> scan_key_;
+  IndexRange scan_steps_;
   WorkId scan_id_ = 0;
   std::size_t member_count_ = 1;
   Phase phase_ = Phase::queued;
