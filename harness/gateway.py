@@ -17,6 +17,7 @@ FRAME_TYPES = {
     4: "manifest",
     5: "failure",
     6: "compressed_buffer",
+    7: "partitions",
 }
 
 

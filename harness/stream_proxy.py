@@ -59,6 +59,10 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["Content-Length"]))
+        if self.path != "/v1/query":
+            with self.forward_request(body) as response:
+                self.wfile.write(response.read())
+            return
         self.server.requests.append(json.loads(body))
         with self.forward_request(body) as response, contextlib.suppress(ConnectionError):
             fault = next(self.server.faults, None)
@@ -123,12 +127,12 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
 @contextlib.contextmanager
 def start_stream_proxy(
-    cluster: Cluster, faults: Iterable[tuple[Fault, int]]
+    cluster: Cluster, faults: Iterable[tuple[Fault, int]], gateway_index: int = 0
 ) -> Iterator[tuple[Cluster, StreamProxy]]:
     """Yields a view of `cluster` whose only endpoint is the proxy, and the proxy."""
     config = cluster.read_config()
     with (
-        StreamProxy(config["endpoints"][0], faults) as proxy,
+        StreamProxy(config["endpoints"][gateway_index], faults) as proxy,
         tempfile.TemporaryDirectory() as directory,
     ):
         view = Cluster(Path(directory), [], {})

@@ -101,6 +101,10 @@ class Connection:
         with self._lock:
             close_connections(self._idle_connections)
 
+    def get_gateway_order(self, first_gateway_index: int) -> list[int]:
+        position = self._gateway_order.index(first_gateway_index)
+        return self._gateway_order[position:] + self._gateway_order[:position]
+
     def leave_gateway(
         self,
         gateway_index: int,
@@ -175,6 +179,7 @@ class Connection:
         body: Any,
         timeout_seconds: float,
         write_token: str = "",
+        has_probes: bool = True,
     ) -> Iterator[HTTPResponse]:
         """Sends one request. The connection is reused if the response is read to its end."""
         http_connection = self._acquire_connection(gateway_index, timeout_seconds)
@@ -182,6 +187,8 @@ class Connection:
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(http_connection.close)
             detector = self._create_detector(gateway_index, timeout_seconds)
+            if not has_probes:
+                detector.disable_probes()
             http_connection.response_class = functools.partial(MonitoredResponse, detector)  # type: ignore[assignment]
             response = cleanup.enter_context(
                 self._send_request(http_connection, detector, method, target, body, write_token)
@@ -207,9 +214,8 @@ class Connection:
         )
 
     def _create_detector(self, gateway_index: int, timeout_seconds: float) -> StallDetector:
-        endpoints, order = self.config.endpoints, self._gateway_order
-        position = order.index(gateway_index)
-        other_endpoints = [endpoints[index] for index in order[position + 1 :] + order[:position]]
+        endpoints = self.config.endpoints
+        other_endpoints = [endpoints[index] for index in self.get_gateway_order(gateway_index)[1:]]
         if timeout_seconds > MAX_MONITORED_TIMEOUT_SECONDS:
             other_endpoints.clear()
         return StallDetector(

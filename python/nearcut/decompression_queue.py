@@ -13,8 +13,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from nearcut.child_process import can_start_children
 from nearcut.compressed_buffer import MAX_BUFFER_BYTES, decompress_buffer, parse_header
-from nearcut.decompression_worker import DecompressionWorker, can_start_workers
+from nearcut.decompression_worker import DecompressionWorker
 
 MAX_WORKER_COUNT = 5
 # Workers start once decompression has taken this much CPU time, about that of starting one,
@@ -83,7 +84,7 @@ class DecompressionQueue:
         self._measurement_start_time, self._cpu_seconds = now, 0
 
     def _start_workers(self) -> None:
-        if not can_start_workers() or not WORKERS_LOCK.acquire(blocking=False):
+        if not can_start_children() or not WORKERS_LOCK.acquire(blocking=False):
             return
         self._cleanup.callback(WORKERS_LOCK.release)
         # At a limit on processes or descriptors, the response continues with fewer workers.

@@ -6,37 +6,23 @@ output in that slot. The child exits on any error, and when its socket closes.
 
 import contextlib
 import itertools
-import mmap
-import os
+import math
 import socket
 import struct
-import subprocess
-import sys
-from pathlib import Path
 
 import numpy as np
 
+from nearcut.child_process import map_memory, start_child
 from nearcut.compressed_buffer import MAX_BUFFER_BYTES, decompress_buffer
 
 SLOT_COUNT = 3
 MESSAGE = struct.Struct("<I")
-
-
-def can_start_workers() -> bool:
-    """In an application that embeds Python, `sys.executable` is not an interpreter."""
-    return hasattr(os, "memfd_create") and Path(sys.executable or "").name.startswith("python")
-
-
-def map_slots(memory_descriptor: int) -> np.ndarray:
-    """Returns the inputs and the outputs of the slots."""
-    byte_count = 2 * SLOT_COUNT * MAX_BUFFER_BYTES
-    os.ftruncate(memory_descriptor, byte_count)
-    memory = mmap.mmap(memory_descriptor, byte_count)
-    return np.frombuffer(memory, np.uint8).reshape(2, SLOT_COUNT, MAX_BUFFER_BYTES)
+# The inputs and the outputs of the slots.
+MEMORY_SHAPE = (2, SLOT_COUNT, MAX_BUFFER_BYTES)
 
 
 def serve_requests(socket_descriptor: int, memory_descriptor: int) -> None:
-    slots = itertools.cycle(zip(*map_slots(memory_descriptor), strict=True))
+    slots = itertools.cycle(zip(*map_memory(memory_descriptor).reshape(MEMORY_SHAPE), strict=True))
     with socket.socket(fileno=socket_descriptor) as parent:
         parent.send(MESSAGE.pack(0))
         while request := parent.recv(MESSAGE.size):
@@ -55,22 +41,8 @@ class DecompressionWorker:
         cleanup.enter_context(self._socket)
         # The application may have set a default timeout.
         self._socket.setblocking(True)
-        child_socket.setblocking(True)
-        with child_socket, open(os.memfd_create("nearcut-buffers"), "rb") as memory:
-            self._inputs, self._outputs = map(itertools.cycle, map_slots(memory.fileno()))
-            descriptors = (child_socket.fileno(), memory.fileno())
-            script = f"import {__name__} as worker; worker.serve_requests{descriptors}"
-            search_path = os.pathsep.join(map(str, sys.path))
-            process = subprocess.Popen(
-                [sys.executable, "-P", "-c", script],
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
-                env=os.environ | {"PYTHONPATH": search_path, "OPENBLAS_NUM_THREADS": "1"},
-                pass_fds=descriptors,
-            )
-        cleanup.enter_context(process)
-        cleanup.callback(process.kill)
+        memory = start_child(serve_requests, child_socket, math.prod(MEMORY_SHAPE), cleanup)
+        self._inputs, self._outputs = map(itertools.cycle, memory.reshape(MEMORY_SHAPE))
 
     def count_free_slots(self) -> int:
         """Returns 0 while the process starts, and after it has exited. Never blocks."""

@@ -31,6 +31,7 @@ class FrameType(enum.IntEnum):
     MANIFEST = 4
     ERROR = 5
     COMPRESSED_BUFFER = 6
+    PARTITIONS = 7
 
 
 class Frame(NamedTuple):
@@ -60,8 +61,7 @@ class ResultBuffer:
         return self.next_cursor.to_text()
 
 
-def read_exactly(source: io.BufferedIOBase, byte_count: int) -> np.ndarray:
-    payload = np.empty(byte_count, np.uint8)
+def read_exactly(source: io.BufferedIOBase, payload: np.ndarray) -> np.ndarray:
     remaining = payload.data
     while remaining:
         if not (received_bytes := source.readinto(remaining)):
@@ -70,14 +70,17 @@ def read_exactly(source: io.BufferedIOBase, byte_count: int) -> np.ndarray:
     return payload
 
 
-def read_frame(source: io.BufferedIOBase) -> Frame:
-    header = read_exactly(source, FRAME_HEADER.size).tobytes()
+def read_frame(source: io.BufferedIOBase, memory: np.ndarray | None = None) -> Frame:
+    """The payload is at the front of `memory`, if it fits."""
+    header = read_exactly(source, np.empty(FRAME_HEADER.size, np.uint8)).tobytes()
     magic, frame_type, payload_bytes, checksum = FRAME_HEADER.unpack(header)
     if magic != FRAME_MAGIC or not 0 < payload_bytes <= MAX_PAYLOAD_BYTES:
         raise DataLossError(
             f"the response is corrupt or not a result stream of version 1: {header=}"
         )
-    payload = read_exactly(source, payload_bytes)
+    if memory is None or memory.size < payload_bytes:
+        memory = np.empty(payload_bytes, np.uint8)
+    payload = read_exactly(source, memory[:payload_bytes])
     verify_checksum(payload, checksum)
     return Frame(frame_type, payload, checksum, payload_bytes)
 

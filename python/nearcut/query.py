@@ -32,6 +32,8 @@ class Query(FilterMethods):
 
     The `progress` argument of a method is True or False to show or hide a progress bar, None to
     show one in terminals and notebooks, or a function that receives each `Progress`.
+    `connections` is the number of connections that receive the result. By default, a large result
+    gets more while they raise the rate.
     """
 
     def __init__(self, connection: Connection, document: Mapping[str, Any]) -> None:
@@ -61,45 +63,74 @@ class Query(FilterMethods):
         )
 
     def stream(
-        self, cursor: str | None = None, progress: ProgressCallback | None = None
+        self,
+        cursor: str | None = None,
+        progress: ProgressCallback | None = None,
+        *,
+        connections: int | None = None,
     ) -> ResultStream:
         """Returns an iterator that yields each buffer after `cursor` exactly once."""
         run = QueryRun(
-            self._connection, self._document, None if cursor is None else parse_cursor(cursor)
+            self._connection,
+            self._document,
+            None if cursor is None else parse_cursor(cursor),
+            connections,
         )
         return ResultStream(run, progress)
 
-    def to_xarray(self, progress: ProgressOption = None, **decode_options: Any) -> "xr.Dataset":
+    def to_xarray(
+        self,
+        progress: ProgressOption = None,
+        *,
+        connections: int | None = None,
+        **decode_options: Any,
+    ) -> "xr.Dataset":
         """Returns the result in memory. `decode_options` are those of `xarray.decode_cf`."""
         from nearcut.xarray_result import load_result
 
-        with self._open_stream(progress) as stream:
+        with self._open_stream(progress, connections) as stream:
             return load_result(stream, **decode_options)
 
-    def to_dataframe(self, progress: ProgressOption = None) -> "pd.DataFrame":
+    def to_dataframe(
+        self, progress: ProgressOption = None, *, connections: int | None = None
+    ) -> "pd.DataFrame":
         """Returns the result in memory with one row per cell, without the cell bounds."""
-        result = self.to_xarray(progress).drop_dims(BOUNDS_DIMENSION, errors="ignore")
+        result = self.to_xarray(progress, connections=connections).drop_dims(
+            BOUNDS_DIMENSION, errors="ignore"
+        )
         if not result.sizes:
             result = result.expand_dims("index")
         return result.to_dataframe(dim_order=next(iter(result.values())).dims)
 
     def to_netcdf(
-        self, path: PathLike, progress: ProgressOption = None, *, compress: bool = False
+        self,
+        path: PathLike,
+        progress: ProgressOption = None,
+        *,
+        compress: bool = False,
+        connections: int | None = None,
     ) -> JsonObject:
         """Streams the result to a NetCDF-4 file, and returns the query's statistics."""
         from nearcut.netcdf_writer import CompressedNetcdfWriter, NetcdfWriter
 
         return self._write_output(
-            path, CompressedNetcdfWriter if compress else NetcdfWriter, progress
+            path, CompressedNetcdfWriter if compress else NetcdfWriter, progress, connections
         )
 
     def to_zarr(
-        self, path: PathLike, progress: ProgressOption = None, *, compress: bool = False
+        self,
+        path: PathLike,
+        progress: ProgressOption = None,
+        *,
+        compress: bool = False,
+        connections: int | None = None,
     ) -> JsonObject:
         """Streams the result to a Zarr store, and returns the query's statistics."""
         from nearcut.zarr_writer import CompressedZarrWriter, ZarrWriter
 
-        return self._write_output(path, CompressedZarrWriter if compress else ZarrWriter, progress)
+        return self._write_output(
+            path, CompressedZarrWriter if compress else ZarrWriter, progress, connections
+        )
 
     def __repr__(self) -> str:
         return f"nearcut.Query({json.dumps(self._document)})"
@@ -108,14 +139,23 @@ class Query(FilterMethods):
         return render_section("nearcut query", self._document)
 
     @contextlib.contextmanager
-    def _open_stream(self, progress: ProgressOption) -> Iterator[ResultStream]:
-        with open_progress_callback(progress) as callback, self.stream(progress=callback) as stream:
+    def _open_stream(
+        self, progress: ProgressOption, connections: int | None
+    ) -> Iterator[ResultStream]:
+        with (
+            open_progress_callback(progress) as callback,
+            self.stream(progress=callback, connections=connections) as stream,
+        ):
             yield stream
 
     def _write_output(
-        self, path: PathLike, writer_type: type[OutputWriter], progress: ProgressOption
+        self,
+        path: PathLike,
+        writer_type: type[OutputWriter],
+        progress: ProgressOption,
+        connections: int | None,
     ) -> JsonObject:
-        with self._open_stream(progress) as stream:
+        with self._open_stream(progress, connections) as stream:
             write_output(stream, path, writer_type)
         assert stream.statistics is not None
         return stream.statistics

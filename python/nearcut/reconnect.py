@@ -44,6 +44,9 @@ class TryProgress:
     completed_fraction: float = 0
     has_description: bool = False
 
+    def record_frame(self) -> None:
+        self.streaming_seconds = time.monotonic() - self.start_time
+
     def record_progress_frame(self, queue_position: int, completed_fraction: float) -> None:
         # An admitted query can wait for the nodes' memory for as long as in the gateway's queue.
         if queue_position > 0 or self.has_description:

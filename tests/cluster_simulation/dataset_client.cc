@@ -128,11 +128,15 @@ class ResultChecker final : public ResultConsumer {
 
   /// The stream is interrupted when this reaches 0.
   std::int64_t remaining_frame_count = -1;
+  bool was_interrupted = false;
 
  private:
   Status count_frame() {
-    return --remaining_frame_count != 0 ? Status{}
-                                        : make_error(ErrorCode::cancelled, "interrupted");
+    if (--remaining_frame_count != 0) {
+      return {};
+    }
+    was_interrupted = true;
+    return make_error(ErrorCode::cancelled, "interrupted");
   }
 
   DatasetContents contents_;
@@ -200,14 +204,21 @@ Result<DatasetContents> query_dataset(const Connection& connection, const std::s
     query["version"] = version;
   }
   QueryRequest request{.query_text = format_json(query), .job_id = generate_job_id()};
+  const auto draw_connection_count = [] { return draw_choice({0, 1, 2, 3}); };
+  request.connection_count = draw_connection_count();
   ResultChecker checker;
   checker.remaining_frame_count = should_interrupt ? draw_integer(1, 4) : -1;
   Result<Json> statistics = stream_query(connection, request, checker, [] { return false; });
-  if (checker.remaining_frame_count == 0) {
+  if (std::exchange(checker.was_interrupted, false)) {
+    request.connection_count = draw_connection_count();
     sleep_for(draw_duration(0s, 4s));
     statistics = stream_query(connection, request, checker, [] { return false; });
   }
   NEARCUT_RETURN_IF_ERROR(statistics);
+  if (statistics->at("partition_count") > 1) {
+    count_event(statistics->at("reconnect_count") > 0 ? "reconnected partitioned query"
+                                                      : "partitioned query");
+  }
   return checker.get_complete_contents();
 }
 

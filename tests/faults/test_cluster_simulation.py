@@ -53,6 +53,7 @@ def test_seeds_exercise_the_operations_and_faults(reports):
     assert {f"{name}: ok" for name in operations} <= event_counts.keys()
     assert {f"fault: {name}" for name in faults} <= event_counts.keys()
     assert {"queued query", "resumed query", "catalog restore"} <= event_counts.keys()
+    assert {"partitioned query", "reconnected partitioned query"} <= event_counts.keys()
 
 
 def test_seed_replays_exactly_in_another_process(reports):

@@ -116,9 +116,11 @@ class RecordingConnection(Connection):
         self._exchanges = exchanges
 
     @contextlib.contextmanager
-    def open_response(self, gateway_index, method, path, body, timeout_seconds):
+    def open_response(self, gateway_index, method, path, body, timeout_seconds, **options):
         self._exchanges.append(exchange := Exchange(gateway_index, body))
-        with super().open_response(gateway_index, method, path, body, timeout_seconds) as response:
+        with super().open_response(
+            gateway_index, method, path, body, timeout_seconds, **options
+        ) as response:
             yield RecordingResponse(response, exchange)
 
 
