@@ -8,7 +8,6 @@ namespace {
 
 constexpr std::chrono::minutes kCancellationLifetime{10};
 constexpr std::size_t kMaxCancellationCount = 4096;
-constexpr std::size_t kLargeHistoryIndex = 1;
 constexpr std::size_t kPartitionHistoryIndex = 2;
 /// Bounds the size of a response to another gateway.
 constexpr std::size_t kMaxListedPartitionCount = 512;
@@ -138,11 +137,12 @@ void JobRegistry::complete_job(const JobKey& key) {
     }
   }
   // A slow client can need longer for the frames in transit than the job keeps its slot.
-  auto& reports = histories_[kLargeHistoryIndex].reports;
-  if (const auto report = std::ranges::find(reports, key, &JobReport::key);
-      report != reports.end() && report->has_partitions &&
-      report->state == JobState::disconnected) {
-    report->state = JobState::completed;
+  for (History& history : histories_) {
+    const auto report = std::ranges::find(history.reports, key, &JobReport::key);
+    if (report != history.reports.end() && report->has_partitions &&
+        report->state == JobState::disconnected) {
+      report->state = JobState::completed;
+    }
   }
 }
 

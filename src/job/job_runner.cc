@@ -119,9 +119,9 @@ class JobRunner {
       services_.scheduler.stop_job(coordinator_id_, select_stop_mode());
     } else if (failure_.retry_after_seconds) {
       retain_earlier_work();
-    } else if ((is_complete && report_.has_partitions) ||
-               ((request_.cursor || report_.has_partitions) && report_.is_large &&
-                report_.state == JobState::cancelled)) {
+    } else if ((report_.has_partitions && is_complete) ||
+               (report_.state == JobState::cancelled &&
+                (report_.has_partitions || (request_.cursor && report_.is_large)))) {
       services_.scheduler.broadcast_discard(report_.key);
     }
     admission_.reset();
@@ -298,7 +298,7 @@ class JobRunner {
   }
 
   Result<JobState> request_admission() {
-    const bool is_small = !partitioned_cursor_ && is_small_query(job_->get_plan());
+    const bool is_small = is_small_query(job_->get_plan());
     admission_.emplace(
         is_small ? services_.small_admission : services_.large_admission, client_.get_user(),
         /*is_reconnect=*/request_.cursor.has_value(), estimate_query_cost(job_->get_plan()),
@@ -306,8 +306,9 @@ class JobRunner {
     NEARCUT_ASSIGN_OR_RETURN(const JobEvent decision, wait_for_event());
     const AdmissionState state = std::get<AdmissionState>(decision);
     // A request that its client has abandoned must not interrupt a later one.
-    if (!is_small && (request_.cursor || state != AdmissionState::running) &&
-        !request_.job_id.empty() && client_.is_connected()) {
+    if ((!is_small || partitioned_cursor_) &&
+        (request_.cursor || state != AdmissionState::running) && !request_.job_id.empty() &&
+        client_.is_connected()) {
       services_.supersede_job(report_.key, /*partition_index=*/std::nullopt);
     }
     if (state == AdmissionState::refused) {

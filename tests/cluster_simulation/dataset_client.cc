@@ -55,6 +55,8 @@ Result<std::string> encode_shard(const Dataset& dataset, const ShardDescriptor& 
   return shard;
 }
 
+QueryCallCounts query_call_counts;
+
 class ResultChecker final : public ResultConsumer {
  public:
   Status accept_description(const ResultDescription& description) override {
@@ -197,6 +199,8 @@ Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection
   return session;
 }
 
+QueryCallCounts get_query_call_counts() { return query_call_counts; }
+
 Result<DatasetContents> query_dataset(const Connection& connection, const std::string& name,
                                       bool should_interrupt, const Json& version) {
   Json query{{"dataset", name}};
@@ -208,12 +212,14 @@ Result<DatasetContents> query_dataset(const Connection& connection, const std::s
   request.connection_count = draw_connection_count();
   ResultChecker checker;
   checker.remaining_frame_count = should_interrupt ? draw_integer(1, 4) : -1;
+  ++query_call_counts.begun_count;
   Result<Json> statistics = stream_query(connection, request, checker, [] { return false; });
   if (std::exchange(checker.was_interrupted, false)) {
     request.connection_count = draw_connection_count();
     sleep_for(draw_duration(0s, 4s));
     statistics = stream_query(connection, request, checker, [] { return false; });
   }
+  ++query_call_counts.ended_count;
   NEARCUT_RETURN_IF_ERROR(statistics);
   if (statistics->at("partition_count") > 1) {
     count_event(statistics->at("reconnect_count") > 0 ? "reconnected partitioned query"

@@ -20,6 +20,14 @@ namespace nearcut::cluster_simulation {
                                                                   Dataset base,
                                                                   const StepWrites& steps);
 
+struct QueryCallCounts {
+  std::int64_t begun_count = 0;
+  std::int64_t ended_count = 0;
+};
+
+/// Counts the calls of query_dataset() by all clients.
+[[nodiscard]] QueryCallCounts get_query_call_counts();
+
 struct DatasetContents {
   std::int64_t version = 0;
   StepWrites steps;

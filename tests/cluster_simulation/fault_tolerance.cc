@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "cluster_simulation/dataset_client.h"
 #include "cluster_simulation/os/network.h"
 #include "cluster_simulation/report.h"
 
@@ -35,8 +36,7 @@ void FaultToleranceCheck::record_cluster_state() {
 }
 
 FaultToleranceCheck::Operation FaultToleranceCheck::begin_operation(bool is_write) {
-  begun_query_count_ += is_write ? 0 : 1;
-  return {is_write, ended_fault_count_, ended_query_count_};
+  return {is_write, ended_fault_count_, get_query_call_counts().ended_count};
 }
 
 void FaultToleranceCheck::end_operation(const Operation& operation, const std::string& name,
@@ -45,14 +45,14 @@ void FaultToleranceCheck::end_operation(const Operation& operation, const std::s
     report_violation("unavailable during a single fault",
                      fmt::format("'{}' failed: {}", name, status.error().message));
   }
-  ended_query_count_ += operation.is_write ? 0 : 1;
 }
 
 bool FaultToleranceCheck::may_fail(const Operation& operation, ErrorCode code) const {
   if (faults_.empty() || std::ranges::count(kFaultErrorCodes, code) == 0) {
     return true;
   }
-  const std::int64_t overlapping_query_count = begun_query_count_ - operation.ended_query_count;
+  const std::int64_t overlapping_query_count =
+      get_query_call_counts().begun_count - operation.ended_query_count;
   if (code == ErrorCode::resource_exhausted &&
       overlapping_query_count > cluster_.get_common_config().query_queue_length) {
     return true;

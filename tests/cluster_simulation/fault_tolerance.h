@@ -42,8 +42,6 @@ class FaultToleranceCheck {
   const Cluster& cluster_;
   std::vector<FaultState> faults_;
   std::size_t ended_fault_count_ = 0;
-  std::int64_t begun_query_count_ = 0;
-  std::int64_t ended_query_count_ = 0;
 };
 
 }  // namespace nearcut::cluster_simulation

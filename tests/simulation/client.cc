@@ -18,6 +18,11 @@ Client::Client(World& world, std::size_t job_index, JobShape shape, ClientBehavi
                                          world.shape.storage_node_count)),
       behavior_(behavior),
       cursor_(job_->get_segment_count()) {
+  for (std::int64_t segment_id = 0; segment_id < std::ssize(cursor_); ++segment_id) {
+    if (!behavior.tiles.contains(segment_id % behavior.tile_count)) {
+      cursor_[segment_id] = job_->get_shape().result_frame_count;
+    }
+  }
   ++world_.active_client_count;
   world_.events.schedule_at(behavior.start_time, [this] { open_connection(); });
 }
@@ -86,7 +91,7 @@ JobRequest Client::make_request() {
                                   job_->get_shape().group_id},
                      .description = job_,
                      .stored_ratios = job_->list_stored_ratios(),
-                     .is_resumed = connection_count_ > 1};
+                     .is_resumed = connection_count_ > 1 || behavior_.tile_count > 1};
   for (const std::unique_ptr<Node>& node : world_.nodes) {
     (node->is_compute_node() ? request.compute_node_ids : request.storage_node_ids)
         .push_back(make_node_id(node->get_index()));

@@ -19,6 +19,9 @@ struct ClientBehavior {
   double bytes_per_second = 1e10;
   /// If false, any outcome other than the one that the corrupt input implies is a violation.
   bool accepts_any_outcome = false;
+  /// Selects the result segments of one partition, by their ids modulo `tile_count`.
+  std::int64_t tile_count = 1;
+  IndexRange tiles{0, 1};
 };
 
 /// Runs one job to its end through any gateway, with the gateway's side of the HTTP stream. Checks

@@ -59,8 +59,8 @@ JobShape draw_job(RandomSource& random) {
   return job;
 }
 
-void add_random_client(World& world, RandomSource& random, bool has_corrupt_input,
-                       const JobModifier& modify_job) {
+JobShape draw_modified_job(RandomSource& random, bool has_corrupt_input,
+                           const JobModifier& modify_job) {
   JobShape job = draw_job(random);
   job.drops_plan = job.segment_count % 2 == 0;
   for (int count = has_corrupt_input ? 3 : 0; count > 0; --count) {
@@ -70,8 +70,14 @@ void add_random_client(World& world, RandomSource& random, bool has_corrupt_inpu
   if (modify_job) {
     modify_job(job, random);
   }
-  const Time start_time = random.draw_time(0s, 500ms);
-  Client& client = world.add_client(job, {start_time, random.draw_choice({2e7, 1e9})});
+  return job;
+}
+
+void add_random_client(World& world, RandomSource& random, const JobShape& job,
+                       ClientBehavior behavior) {
+  const Time start_time = behavior.start_time = random.draw_time(0s, 500ms);
+  behavior.bytes_per_second = random.draw_choice({2e7, 1e9});
+  Client& client = world.add_client(job, behavior);
   while (random.draw_boolean(35)) {
     const std::int64_t kind = random.draw_integer(0, 5);
     const Time stall_time = random.draw_time(0s, 7s);
@@ -146,13 +152,21 @@ void repair_fault(World& world, Fault fault, Node& node) {
   world.network.heal_partitions();
 }
 
-SeedResult run_fault_seed(std::uint64_t seed, Defect defect, const JobModifier& modify_job) {
+SeedResult run_fault_seed(std::uint64_t seed, Defect defect, const JobModifier& modify_job,
+                          std::int64_t partition_count) {
   RandomSource random(seed);
   World world(draw_cluster(random, defect), ~seed);
   // With a node fault as well, more segments than the corrupt ones could be unreadable.
-  const bool has_corrupt_input = random.draw_boolean(2);
+  const bool has_corrupt_input = random.draw_boolean(2) && partition_count == 1;
   for (std::int64_t count = random.draw_integer(1, 4); count > 0; --count) {
-    add_random_client(world, random, has_corrupt_input && count == 1, modify_job);
+    JobShape job = draw_modified_job(random, has_corrupt_input && count == 1, modify_job);
+    const std::int64_t tile_width = partition_count > 1 ? random.draw_integer(1, 4) : 1;
+    job.group_id = partition_count > 1 ? fmt::format("group-{}", count) : job.group_id;
+    for (std::int64_t index = 0; index < partition_count; ++index) {
+      add_random_client(world, random, job,
+                        {.tile_count = partition_count * tile_width,
+                         .tiles = {index * tile_width, (index + 1) * tile_width}});
+    }
   }
   const auto repair_last_fault =
       schedule_faults(world, random, has_corrupt_input ? 0 : random.draw_integer(1, 4));

@@ -33,8 +33,9 @@ struct SeedResult {
 using JobModifier = std::function<void(JobShape&, RandomSource&)>;
 
 /// Runs a random cluster and random jobs while random faults strike one node at a time. The last
-/// fault may last until all jobs have ended.
+/// fault may last until all jobs have ended. The partitions of a job have a client each.
 [[nodiscard]] SeedResult run_fault_seed(std::uint64_t seed, Defect defect = Defect::none,
-                                        const JobModifier& modify_job = {});
+                                        const JobModifier& modify_job = {},
+                                        std::int64_t partition_count = 1);
 
 }  // namespace nearcut::simulation

@@ -72,6 +72,13 @@ TEST(SimulationTest, FindsNoViolationWithUnalignedTreesAndEdgePartials) {
   }
 }
 
+TEST(SimulationTest, FindsNoViolationWithPartitionedJobs) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    ASSERT_EQ(run_fault_seed(seed, Defect::none, {}, /*partition_count=*/3).violation, std::nullopt)
+        << "seed " << seed;
+  }
+}
+
 TEST(SchedulerTest, RunsNoEdgeTaskWithoutAFault) {
   World world(make_small_memory_cluster(), kSeed);
   const Client& client =
