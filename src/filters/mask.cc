@@ -1,5 +1,7 @@
 // The filter `mask`. It replaces validity bitmaps and passes values on by pointer.
 
+#include <algorithm>
+
 #include "filters/common/column_kernels.h"
 #include "filters/common/variables.h"
 #include "filters/expression/compiler.h"
@@ -67,6 +69,12 @@ class MaskPlan final : public CellwisePlan<MaskPlan> {
       }
     }
     return constraints;
+  }
+
+  bool is_equivalent_to_constraints() const override {
+    return std::ranges::all_of(condition_.instructions, [](const Instruction& instruction) {
+      return instruction.opcode == Opcode::test_range || instruction.opcode == Opcode::bit_and;
+    });
   }
 
  private:

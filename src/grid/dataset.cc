@@ -42,6 +42,12 @@ bool Packing::is_missing_value(double stored_value) const {
   return !is_in_range || std::ranges::count(missing_values, stored_value) != 0;
 }
 
+bool Packing::is_range_valid(double minimum, double maximum) const {
+  return valid_min <= minimum && minimum <= maximum && maximum <= valid_max &&
+         std::ranges::none_of(missing_values,
+                              [&](double value) { return minimum <= value && value <= maximum; });
+}
+
 const Packing& DatasetVariable::get_packing(std::int64_t time_index) const {
   return *std::prev(std::ranges::upper_bound(packings, time_index, {}, &Packing::time_begin));
 }

@@ -26,6 +26,8 @@ struct Packing {
 
   /// Returns whether `stored_value` is NaN, outside the valid range or among `missing_values`.
   [[nodiscard]] bool is_missing_value(double stored_value) const;
+  /// Returns true if the stored values from `minimum` to `maximum` exist and none is missing.
+  [[nodiscard]] bool is_range_valid(double minimum, double maximum) const;
 };
 
 struct DatasetVariable {

@@ -6,6 +6,8 @@
 
 #include "filters/time/time_reducer.h"
 #include "grid/time_segments.h"
+#include "plan/fused_source.h"
+#include "plan/fusion.h"
 #include "plan/result_encoder.h"
 #include "plan/segment_source.h"
 #include "plan/shared_work.h"
@@ -62,15 +64,23 @@ Pipeline get_producer_pipeline(const QueryPlan& plan, const Work& work, const Re
   return {std::span(plan.stages).first(work.cut_stream_index), region};
 }
 
+/// Returns true if `work` reads through a FusedSource where its environment allows that.
+bool is_fused(const QueryPlan& plan, const Work& work) {
+  return work.input == WorkInput::segments &&
+         is_prefix_fused(plan, work.output == WorkOutput::cut_stream ? work.cut_stream_index
+                                                                     : plan.get_task_stage_count());
+}
+
 std::size_t get_filter_memory_bytes(const QueryPlan& plan, const Work& work,
                                     const Pipeline& work_pipeline) {
   if (work.output != WorkOutput::cut_stream) {
-    return work_pipeline.get_memory_bytes();
+    return fuse_pipeline(plan, work_pipeline).get_memory_bytes();
   }
   std::size_t memory_bytes = 0;
   visit_merged_source_regions(work_pipeline, [&](const Region& region, double) {
     memory_bytes =
-        std::max(memory_bytes, get_producer_pipeline(plan, work, region).get_memory_bytes());
+        std::max(memory_bytes,
+                 fuse_pipeline(plan, get_producer_pipeline(plan, work, region)).get_memory_bytes());
   });
   return memory_bytes;
 }
@@ -93,6 +103,10 @@ std::int64_t get_input_cells(const QueryPlan& plan, const Work& work,
   });
 }
 
+std::int64_t get_max_source_width(const Pipeline& pipeline) {
+  return get_source_buffer_cells(pipeline, [](const Region& region) { return region.lon.size(); });
+}
+
 /// Returns the cells of the first source's dataset that the node of `work` is expected to store.
 Region get_local_region(const QueryPlan& plan, const Work& work) {
   if (!work.is_on_replica) {
@@ -110,14 +124,17 @@ std::size_t get_input_memory_bytes(const QueryPlan& plan, const Work& work,
   if (work.input == WorkInput::root_partial) {
     return get_block_capacity(plan.get_partial_bytes(work.task.segment_id));
   }
-  const std::int64_t cell_count = get_input_cells(plan, work, input_pipeline);
   if (work.input == WorkInput::cut_stream) {
     return BufferStorage::get_memory_bytes(*plan.stages[work.cut_stream_index].input_schema,
-                                           cell_count) +
+                                           get_input_cells(plan, work, input_pipeline)) +
            kCutFrameBytes;
   }
   std::size_t memory_bytes =
-      BufferStorage::get_memory_bytes(*plan.stages.front().input_schema, cell_count);
+      is_fused(plan, work)
+          ? CompressedBand::get_memory_bytes(plan.sources.front().scan,
+                                             get_max_source_width(input_pipeline))
+          : BufferStorage::get_memory_bytes(*plan.stages.front().input_schema,
+                                            get_input_cells(plan, work, input_pipeline));
   for (const Source& source : plan.sources) {
     const Region local_region =
         &source == plan.sources.data() ? get_local_region(plan, work) : Region();
@@ -249,10 +266,11 @@ class WorkRunner {
         work_(work),
         environment_(environment),
         member_(member),
+        is_fused_(is_fused(plan, work) && environment.has_compressed_chunks()),
         pipeline_(get_work_pipeline(plan, work)),
         edge_tasks_(list_edge_outputs(plan, work)) {
     statistics_.stages.resize(plan.stages.size());
-    attach_statistics(pipeline_);
+    prepare_pipeline(pipeline_);
   }
 
   Result<WorkStatistics> run() {
@@ -267,14 +285,21 @@ class WorkRunner {
         NEARCUT_RETURN_IF_ERROR(write_result());
         break;
     }
+    if (is_fused_) {
+      derive_fused_statistics(plan_, statistics_.stages);
+    }
     return std::move(statistics_);
   }
 
  private:
-  void attach_statistics(Pipeline& pipeline) {
+  /// Attaches the statistics, and drops the stages that the source replaces.
+  void prepare_pipeline(Pipeline& pipeline) {
     pipeline.statistics =
         std::span(statistics_.stages)
             .subspan(pipeline.stages.data() - plan_.stages.data(), pipeline.stages.size());
+    if (is_fused_) {
+      pipeline = fuse_pipeline(plan_, std::move(pipeline));
+    }
   }
 
   /// Other members of the scan then run this work's filters, so those must not block. A merge stage
@@ -292,6 +317,12 @@ class WorkRunner {
   template <typename Consumer>
   auto run_with_source(const Consumer& consume) {
     const Pipeline input_pipeline = get_input_pipeline(plan_, work_, pipeline_);
+    if (is_fused_) {
+      return run_with_segments(
+          std::make_unique<FusedSource>(plan_, get_local_region(plan_, work_),
+                                        get_max_source_width(input_pipeline), environment_),
+          input_pipeline, consume);
+    }
     const std::int64_t cell_count = get_input_cells(plan_, work_, input_pipeline);
     if (work_.input == WorkInput::cut_stream) {
       MonitoredSource source(std::make_unique<CutStreamReader>(
@@ -300,13 +331,20 @@ class WorkRunner {
                              input_pipeline, environment_, statistics_);
       return consume(source);
     }
-    auto owned_segments = std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_),
-                                                          cell_count, environment_);
-    SegmentSource& segments = *owned_segments;
+    auto segments = std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_),
+                                                    cell_count, environment_);
     // A cut stream has the values of each of its columns.
     if (work_.output == WorkOutput::cut_stream) {
-      segments.disable_selections();
+      segments->disable_selections();
     }
+    return run_with_segments(std::move(segments), input_pipeline, consume);
+  }
+
+  template <typename Segments, typename Consumer>
+  std::invoke_result_t<Consumer, BufferSource&> run_with_segments(
+      std::unique_ptr<Segments> owned_segments, const Pipeline& input_pipeline,
+      const Consumer& consume) {
+    Segments& segments = *owned_segments;
     MonitoredSource source(std::move(owned_segments), input_pipeline, environment_, statistics_);
     if (!can_share_prefix()) {
       return consume(source);
@@ -348,7 +386,7 @@ class WorkRunner {
     pipeline_.visit_source_regions([&](const Region& region) {
       if (status) {
         Pipeline producer = get_producer_pipeline(plan_, work_, region);
-        attach_statistics(producer);
+        prepare_pipeline(producer);
         status = producer.run(source, sink, yield_cpu_);
       }
     });
@@ -390,7 +428,7 @@ class WorkRunner {
         *first_stage.input_schema, first_stage.input_columns,
         get_merged_region(plan_, work_.task.segment_id), get_source_buffer_cells(root));
     NEARCUT_RETURN_IF_ERROR(run_task_stages(*merged));
-    attach_statistics(root);
+    prepare_pipeline(root);
     MonitoredSource monitored_source(std::move(merged), root, environment_, statistics_);
     return root.run(monitored_source, sink, yield_cpu_);
   }
@@ -399,6 +437,7 @@ class WorkRunner {
   const Work& work_;
   WorkEnvironment& environment_;
   ScanMember* const member_;
+  const bool is_fused_;
   Pipeline pipeline_;
   const std::vector<TaskId> edge_tasks_;
   WorkStatistics statistics_;

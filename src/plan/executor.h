@@ -47,6 +47,8 @@ class WorkEnvironment {
   virtual ~WorkEnvironment() = default;
   [[nodiscard]] virtual Result<std::unique_ptr<RegionReader>> create_reader(
       const ScanRequest& scan) = 0;
+  /// Returns true if those readers deliver compressed chunks, which the fused path needs.
+  [[nodiscard]] virtual bool has_compressed_chunks() const { return false; }
   /// Returns the next input frame. The work reads exactly the frames that its producer wrote.
   [[nodiscard]] virtual Result<Block> read_frame() = 0;
   /// Returns the input of WorkInput::root_partial. By default, that is the next input frame.

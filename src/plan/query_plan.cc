@@ -7,6 +7,7 @@
 #include "plan/binder.h"
 #include "plan/chain_rules.h"
 #include "plan/computation_id.h"
+#include "plan/fusion.h"
 #include "plan/implied_filters.h"
 #include "plan/predicate_pushdown.h"
 #include "plan/query.h"
@@ -40,6 +41,7 @@ class Planner {
     NEARCUT_RETURN_IF_ERROR(request_dataset_version(query));
     NEARCUT_RETURN_IF_ERROR(plan_chain(query));
     push_down_predicates(plan_);
+    fuse_stages(plan_);
     document = nullptr;
     NEARCUT_RETURN_IF_ERROR(check_memory(/*has_all_stages=*/true));
     NEARCUT_RETURN_IF_ERROR(check_cell_region_count(plan_));

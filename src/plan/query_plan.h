@@ -89,6 +89,9 @@ struct QueryPlan {
   std::vector<Source> sources;
   /// The first is `decode`. Placements are in the order storage, automatic, compute.
   std::vector<Stage> stages;
+  /// Empty, or the last of `stages` as they run on a FusedSource, which replaces the others. The
+  /// input columns of the first are variables of the scan.
+  std::vector<Stage> fused_stages;
   /// The reducer whose partials are merged between tasks. Tasks run the stages up to and including
   /// it, and the root of the merge tree runs the rest. Without one, each result segment has one
   /// task, which runs all stages and writes result frames.

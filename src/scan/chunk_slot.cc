@@ -30,12 +30,6 @@ double load_value(DataType type, const void* bytes) {
   });
 }
 
-bool is_range_valid(const Packing& packing, double minimum, double maximum) {
-  return packing.valid_min <= minimum && minimum <= maximum && maximum <= packing.valid_max &&
-         std::ranges::none_of(packing.missing_values,
-                              [&](double value) { return minimum <= value && value <= maximum; });
-}
-
 }  // namespace
 
 std::size_t ChunkSlot::get_memory_bytes(const BlockShape& chunk_shape, std::size_t element_bytes) {
@@ -183,7 +177,7 @@ bool ChunkSlot::copy_validity(DataType type, const Packing& packing, const Regio
   const auto [minimum, maximum, background] = validity_.summary;
   if (validity_.words == nullptr || !contains_region(region_, cells) ||
       !contains_window(validity_.window, get_window(cells)) ||
-      !(minimum > maximum || is_range_valid(packing, minimum, maximum))) {
+      !(minimum > maximum || packing.is_range_valid(minimum, maximum))) {
     return false;
   }
   if (packing.is_missing_value(background)) {

@@ -47,6 +47,8 @@ struct Column {
   const std::uint64_t* validity = nullptr;
 };
 
+class CompressedRows;
+
 /// Consecutive rows of one time step of a region, over the region's whole width. The buffers of a
 /// region arrive in order of time, then latitude, and cover it exactly once. A buffer refers to its
 /// producer's memory and is valid only during the call that receives it.
@@ -56,6 +58,9 @@ struct Buffer {
   IndexRange lon;
   /// One column per variable of the stream's schema.
   std::span<const Column> columns;
+  /// Replaces the values and the validity of all columns, and lifts the limit on the rows. Set only
+  /// for a filter that asks for it; see filters/regrid/compressed_rows.h.
+  CompressedRows* compressed_rows = nullptr;
 
   [[nodiscard]] std::int64_t get_row_stride() const { return nearcut::get_row_stride(lon.size()); }
   [[nodiscard]] std::int64_t get_padded_cell_count() const { return lat.size() * get_row_stride(); }

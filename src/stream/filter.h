@@ -98,6 +98,9 @@ class FilterPlan {
   /// Returns conditions on input variables that allow the reader to skip chunks.
   [[nodiscard]] virtual std::vector<ValueConstraint> get_value_constraints() const { return {}; }
 
+  /// Returns true if the filter keeps exactly the cells that satisfy get_value_constraints().
+  [[nodiscard]] virtual bool is_equivalent_to_constraints() const { return false; }
+
   /// A filter with a merge axis is a mergeable reducer. Its merging filter writes output only in
   /// finalize(), and the driver may clip or divide its input regions along the merge axes.
   [[nodiscard]] virtual MergeAxes get_merge_axes() const { return {}; }

@@ -39,6 +39,12 @@ void visit_set_bits(std::uint64_t word, const Visitor& visitor) {
   }
 }
 
+/// Returns a bit for each byte of `word` that is not zero.
+[[nodiscard]] constexpr std::uint64_t find_nonzero_bytes(std::uint64_t word) {
+  constexpr std::uint64_t kLowBits = 0x7f7f7f7f7f7f7f7f;
+  return ((((word & kLowBits) + kLowBits) | word) & ~kLowBits) * 0x0002040810204081 >> 56;
+}
+
 /// Returns the rows `lat` of one plane in a stack of planes that each have the rows of `region`.
 [[nodiscard]] inline IndexRange get_plane_rows(const Region& region, std::int64_t plane_index,
                                                IndexRange lat) {

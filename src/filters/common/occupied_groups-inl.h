@@ -6,6 +6,7 @@
 #define NEARCUT_FILTERS_COMMON_OCCUPIED_GROUPS_INL_H
 #endif
 
+#include "filters/common/columns.h"
 #include "filters/common/simd-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -31,9 +32,7 @@ HWY_INLINE std::uint64_t find_occupied_groups(const std::uint64_t* const (&bitma
       words = hn::Or(words, hn::MaskedLoad(is_present, kWords, bitmap + word));
     }
 #if HWY_TARGET == HWY_SCALAR
-    constexpr std::uint64_t kLowBits = 0x7f7f7f7f7f7f7f7f;
-    const std::uint64_t high_bits = (((words.raw & kLowBits) + kLowBits) | words.raw) & ~kLowBits;
-    groups |= high_bits * 0x0002040810204081 >> 56 << 8 * offset;
+    groups |= find_nonzero_bytes(words.raw) << 8 * offset;
 #else
     constexpr VectorTag<std::uint8_t> kBytes;
     groups |= convert_mask_to_bits(kBytes, hn::Ne(hn::BitCast(kBytes, words), hn::Zero(kBytes)))

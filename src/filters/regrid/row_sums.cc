@@ -127,16 +127,22 @@ void accumulate_typed_rows(const SourceRows& source, const RowSums& sums, bool i
   }
   if constexpr (kRowCount > 1) {
     accumulate_typed_rows<T, kRowCount - 1>(source, sums, is_continued, tap_index);
-  } else if (!is_continued) {
-    for (std::int64_t word = 0; word < get_group_word_count(sums.source_width); ++word) {
-      replace_occupied_groups(sums, word, 0);
-    }
   }
 }
 
 }  // namespace
 
+void clear_row_sums(const RowSums& row_sums) {
+  const RowSums sums{row_sums.values, row_sums.weights, row_sums.occupied_groups};
+  for (std::int64_t word = get_group_word_count(row_sums.source_width) - 1; word-- > 0;) {
+    replace_occupied_groups(sums, word, 0);
+  }
+}
+
 void accumulate_source_rows(const SourceRows& source, const RowSums& sums, bool is_continued) {
+  if (source.taps.empty() && !is_continued) {
+    HWY_NAMESPACE::clear_row_sums(sums);
+  }
   visit_data_type(source.column.type,
                   [&]<typename T>(T) { accumulate_typed_rows<T>(source, sums, is_continued); });
 }
@@ -150,6 +156,8 @@ namespace nearcut {
 void accumulate_source_rows(const SourceRows& source, const RowSums& sums, bool is_continued) {
   NEARCUT_DISPATCH(accumulate_source_rows)(source, sums, is_continued);
 }
+
+void clear_row_sums(const RowSums& sums) { NEARCUT_DISPATCH(clear_row_sums)(sums); }
 
 }  // namespace nearcut
 #endif

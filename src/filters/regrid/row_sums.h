@@ -10,11 +10,11 @@ namespace nearcut {
 
 /// Source columns without a valid cell are skipped in groups of one validity byte.
 inline constexpr std::int64_t kSourceGroupSize = 8;
-inline constexpr std::int64_t kRowSumPadding = 16;
+inline constexpr std::int64_t kRowSumPadding = 32;
 
 /// For each source column of one target row, the weighted sum of the stored values of the valid
 /// cells, and the sum of their weights. Both arrays are aligned to 64 bytes, and have
-/// kRowSumPadding zeros after get_row_stride(source_width) elements.
+/// kRowSumPadding zeros before and after get_row_stride(source_width) elements.
 struct RowSums {
   double* values = nullptr;
   double* weights = nullptr;
@@ -46,5 +46,8 @@ struct SourceRows {
 
 /// Adds `source` to `sums`, which start from zero unless `is_continued`.
 void accumulate_source_rows(const SourceRows& source, const RowSums& sums, bool is_continued);
+
+/// Zeroes the occupied groups of `sums`, and their bits.
+void clear_row_sums(const RowSums& sums);
 
 }  // namespace nearcut

@@ -1,0 +1,72 @@
+#pragma once
+
+// Runs a CompressedBand on given chunks. Part of the test and fuzzer executables only.
+
+#include <deque>
+#include <random>
+#include <vector>
+
+#include "scan/compressed_band.h"
+
+namespace nearcut {
+
+/// Target rows with random heights and weights that cover `rows`, and their sums.
+struct TestTargets {
+  TestTargets(IndexRange rows, std::int64_t width, std::int32_t stored_zero, std::uint64_t seed) {
+    std::mt19937_64 random(seed);
+    const std::uint64_t max_height = std::array{3, 6, 12, 200}[random() % 4];
+    for (std::int64_t row = rows.begin; row < rows.end;) {
+      const bool is_first = targets.empty();
+      const std::int64_t end_row =
+          std::min<std::int64_t>(row + 2 + random() % max_height, rows.end);
+      std::vector<Tap>& row_taps = taps.emplace_back();
+      for (row -= !is_first && random() % 2 == 0 ? 1 : 0; row < end_row; ++row) {
+        row_taps.push_back({row, 1 / static_cast<double>(1 + random() % 1000)});
+      }
+      const std::size_t size = get_row_stride(width) + 2 * kRowSumPadding;
+      targets.push_back(
+          {{arrays.emplace_back(size).data() + kRowSumPadding,
+            arrays.emplace_back(size).data() + kRowSumPadding,
+            groups.emplace_back(get_group_word_count(width)).data(), width, stored_zero},
+           row_taps,
+           is_first && random() % 2 == 0});
+    }
+    for (std::int64_t x = 0; x < width && targets.front().is_continued; ++x) {
+      const RowSums& sums = targets.front().sums;
+      sums.values[x] = sums.weights[x] = 1 / static_cast<double>(x + 3);
+      set_bit_if(true, sums.occupied_groups, x / kSourceGroupSize);
+    }
+  }
+
+  std::deque<std::vector<Tap>> taps;
+  std::deque<std::vector<double>> arrays;
+  std::deque<std::vector<std::uint64_t>> groups;
+  std::vector<TargetRow> targets;
+};
+
+/// Returns a scan of `value_type` and, if `is_masked`, of a quality that must be at least 4.
+inline ScanRequest make_band_scan(BlockShape chunk_shape, DataType value_type,
+                                  const Packing& packing, bool is_masked) {
+  auto dataset = std::make_shared<Dataset>();
+  dataset->grid.lon = std::make_shared<Axis>(Axis{.values = std::vector<double>(4096)});
+  dataset->layout.chunk_shape = chunk_shape;
+  dataset->variables = {{.stored_type = value_type, .packings = {packing}},
+                        {.stored_type = DataType::int8, .packings = {Packing()}}};
+  return is_masked ? ScanRequest{dataset, {0, 1}, {{1, 4, HUGE_VAL, /*is_only_use=*/true}}}
+                   : ScanRequest{dataset, {0}};
+}
+
+/// Adds variable 0 of `visits` to `targets`.
+inline Status sum_band(const ScanRequest& scan, std::span<const ChunkVisit> visits,
+                       const TestTargets& targets) {
+  const std::size_t scan_indices[] = {0};
+  CompressedBand band(scan, scan_indices, /*lat_offset=*/0,
+                      targets.targets.front().sums.source_width);
+  band.clear_chunks();
+  for (const ChunkVisit& visit : visits) {
+    NEARCUT_RETURN_IF_ERROR(band.add_chunk(visit));
+  }
+  return band.accumulate_rows(0, targets.targets);
+}
+
+}  // namespace nearcut
