@@ -27,7 +27,7 @@ enum class Activity : std::uint8_t {
   idle,
   user_cpu,
   kernel_cpu,
-  /// Of the thread that runs the scheduler and all coordinators.
+  /// Of the network thread or the scheduler thread, whichever is busier.
   scheduler_cpu,
 };
 

@@ -2,7 +2,6 @@
 
 #include <sys/resource.h>
 
-#include "base/thread.h"
 #include "executor/profile.pb.h"
 
 namespace nearcut {
@@ -24,6 +23,7 @@ void ActivityMonitor::record_state(const WorkerState& state) {
   const double seconds = Seconds(now - std::exchange(state_time_, now)).count();
   totals_[Activity::computing] += seconds * state.computing_fraction;
   totals_[state.wait_cause] += seconds * (1 - state.computing_fraction);
+  totals_[Activity::scheduler_cpu] = Seconds(state.scheduler_cpu_time).count();
   if (now - sample_time_ >= kSampleInterval) {
     add_sample();
   }
@@ -34,7 +34,6 @@ void ActivityMonitor::add_sample() {
   getrusage(RUSAGE_SELF, &usage);
   totals_[Activity::user_cpu] = convert_to_seconds(usage.ru_utime);
   totals_[Activity::kernel_cpu] = convert_to_seconds(usage.ru_stime);
-  totals_[Activity::scheduler_cpu] = Seconds(get_thread_cpu_time()).count();
   sample_time_ = state_time_;
   log_.add_sample(sample_time_, totals_);
 }

@@ -17,6 +17,8 @@ class ActivityMonitor {
     double computing_fraction = 0;
     /// What the other permits wait for.
     Activity wait_cause = Activity::idle;
+    /// The total of Activity::scheduler_cpu.
+    std::chrono::nanoseconds scheduler_cpu_time{};
   };
 
   /// Attributes the time since the previous call to `state`.

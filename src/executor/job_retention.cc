@@ -26,7 +26,9 @@ std::function<bool(const JobIdentity&)> decode_job_selector(const IncomingMessag
 
 JobRetention::JobRetention(NodeContext& context, SchedulerLoop& scheduler) : context_(context) {
   context.transport.set_handler(kRetainJob, [&scheduler](const IncomingMessage& message) {
-    scheduler.apply_input([&](Scheduler& node) { node.retain_jobs(decode_job_selector(message)); });
+    scheduler.post_input([is_selected = decode_job_selector(message)](Scheduler& node) {
+      node.retain_jobs(is_selected);
+    });
   });
 }
 

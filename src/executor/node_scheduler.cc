@@ -29,28 +29,37 @@ SchedulerOptions make_scheduler_options(const NodeContext& context) {
           .unreadable_timeout = context.config.unreadable_timeout};
 }
 
+/// A storage node coordinates no jobs, and its sample_link() needs the network thread.
+bool has_scheduler_thread(const NodeContext& context) {
+  return context.self.role == NodeRole::compute && context.config.worker_threads > 1;
+}
+
 }  // namespace
 
 NodeScheduler::NodeScheduler(NodeContext& context, DataService& data, PlanService& plans)
     : context_(context),
       plans_(plans),
       peer_statuses_(data.get_peer_statuses()),
-      scheduler_(context.loop, make_scheduler_options(context), *this),
+      scheduler_(context.loop, make_scheduler_options(context), *this,
+                 has_scheduler_thread(context)),
       executor_(context.config, scheduler_, data),
       prefetcher_(scheduler_, data),
       tick_timer_(context.loop) {
   context.transport.set_handler(kSchedulerMessage, [this](IncomingMessage message) {
-    scheduler_.apply_input([&](Scheduler& scheduler) {
+    scheduler_.post_input([message = std::move(message)](Scheduler& scheduler) mutable {
       scheduler.handle_message(message.sender, message.header, std::move(message.payload));
     });
   });
   context.transport.set_handler(kDiscardJob, std::bind_front(&NodeScheduler::handle_discard, this));
-  context.rpc.set_handler(kGetNodeProfile,
-                          [this](const IncomingMessage& request, const Rpc::Responder& respond) {
-                            respond(executor_.get_activity_monitor().serve_profile(request));
-                          });
+  context.rpc.set_handler(kGetNodeProfile, [this](IncomingMessage request, Rpc::Responder respond) {
+    scheduler_.post_input(
+        [this, request = std::move(request), respond = std::move(respond)](Scheduler&) {
+          respond(executor_.get_activity_monitor().serve_profile(request));
+        });
+  });
   context.transport.add_connection_lost_handler([this](const NodeId& node_id) {
-    scheduler_.apply_input([&](Scheduler& scheduler) { scheduler.handle_disconnect(node_id); });
+    scheduler_.post_input(
+        [node_id](Scheduler& scheduler) { scheduler.handle_disconnect(node_id); });
   });
 }
 
@@ -60,16 +69,20 @@ void NodeScheduler::start_ticks() {
 
 void NodeScheduler::stop_work() {
   tick_timer_.cancel();
-  context_.loop.run_and_wait([this] { executor_.cancel_all_work(); });
+  scheduler_.stop_own_thread();
+  scheduler_.apply_input([this](Scheduler&) { executor_.cancel_all_work(); });
   executor_.join_threads();
   prefetcher_.stop_prefetches();
 }
 
 void NodeScheduler::start_job(JobRequest request, std::shared_ptr<JobChannel> channel) {
+  storage_connections_.record_query();
   scheduler_.post_input([this, request = std::move(request),
                          channel = std::move(channel)](Scheduler& scheduler) mutable {
     channels_[request.coordinator_id] = std::move(channel);
-    storage_connections_.record_query();
+    if (!request.identity.is_small) {
+      large_coordinator_ids_.insert(request.coordinator_id);
+    }
     scheduler.start_job(std::move(request));
   });
 }
@@ -80,16 +93,17 @@ void NodeScheduler::release_result_frame(CoordinatorId coordinator_id) {
   });
 }
 
-JobStatistics NodeScheduler::get_job_statistics(CoordinatorId coordinator_id) const {
+JobStatistics NodeScheduler::get_job_statistics(CoordinatorId coordinator_id) {
   std::optional<JobStatistics> statistics;
-  context_.loop.run_and_wait(
-      [&] { statistics = scheduler_.get_scheduler().get_job_statistics(coordinator_id); });
+  scheduler_.apply_input(
+      [&](Scheduler& scheduler) { statistics = scheduler.get_job_statistics(coordinator_id); });
   return std::move(statistics).value_or(JobStatistics{});
 }
 
 void NodeScheduler::stop_job(CoordinatorId coordinator_id, StopMode mode) {
   scheduler_.post_input([this, coordinator_id, mode](Scheduler& scheduler) {
     channels_.extract(coordinator_id).mapped()->discard_events();
+    large_coordinator_ids_.erase(coordinator_id);
     scheduler.stop_job(coordinator_id, mode);
   });
 }
@@ -104,8 +118,9 @@ void NodeScheduler::broadcast_discard(const JobKey& key) {
 }
 
 void NodeScheduler::handle_discard(const IncomingMessage& message) {
-  scheduler_.apply_input(
-      [&](Scheduler& scheduler) { scheduler.discard_jobs(decode_job_selector(message)); });
+  scheduler_.post_input([is_selected = decode_job_selector(message)](Scheduler& scheduler) {
+    scheduler.discard_jobs(is_selected);
+  });
 }
 
 SchedulerMetrics NodeScheduler::get_metrics() const {
@@ -116,16 +131,29 @@ SchedulerMetrics NodeScheduler::get_metrics() const {
 void NodeScheduler::handle_tick() {
   executor_.get_cpu_scheduler().end_time_slice();
   storage_connections_.handle_tick();
-  scheduler_.apply_input([this](Scheduler& scheduler) {
-    for (const NodeId& node_id : context_.transport.take_transferring_peers()) {
+  // The failure detector takes a missed tick for a stall of this node, not of its peers.
+  if (is_tick_pending_.exchange(true)) {
+    return;
+  }
+  scheduler_.post_input([this, peer_ids = context_.transport.take_transferring_peers(),
+                         cpu_time = get_thread_cpu_time()](Scheduler& scheduler) {
+    for (const NodeId& node_id : peer_ids) {
       scheduler.handle_transfer_progress(node_id);
     }
     scheduler.handle_tick();
     peer_statuses_.exchange_with_detector(std::bind_front(&Scheduler::observe_peer, &scheduler));
+    update_metrics(scheduler.get_metrics(), cpu_time);
+    scheduler_.select_thread(/*uses_own_thread=*/!large_coordinator_ids_.empty());
+    is_tick_pending_ = false;
   });
+}
+
+void NodeScheduler::update_metrics(const SchedulerMetrics& metrics,
+                                   std::chrono::nanoseconds network_cpu_time) {
+  executor_.sample_activity(/*has_queued_work=*/metrics.queued_work_count > 0,
+                            scheduler_.update_cpu_time(network_cpu_time));
   const std::scoped_lock lock(metrics_mutex_);
-  metrics_ = scheduler_.get_scheduler().get_metrics();
-  executor_.sample_activity(/*has_queued_work=*/metrics_.queued_work_count > 0);
+  metrics_ = metrics;
   const std::size_t block_bytes = take_peak_block_bytes();
   if (metrics_.participating_job_count + metrics_.coordinated_job_count > 0) {
     peak_block_bytes_ = std::max(peak_block_bytes_.load(), block_bytes);
@@ -170,7 +198,7 @@ void NodeScheduler::send_message(const std::string& node_id, std::string message
 void NodeScheduler::send_payload(const std::string& node_id, std::string message,
                                  std::shared_ptr<const Block> payload, SendToken token) {
   const auto on_sent = [this, token](const Status&) {
-    scheduler_.apply_input([&](Scheduler& scheduler) { scheduler.handle_payload_sent(token); });
+    scheduler_.post_input([token](Scheduler& scheduler) { scheduler.handle_payload_sent(token); });
   };
   context_.transport.send(node_id,
                           {kSchedulerMessage, std::move(message), std::move(payload),
@@ -184,10 +212,8 @@ void NodeScheduler::prepare_job(std::shared_ptr<const JobIdentity> identity,
     if (!job) {
       log_warning("job_id={}: cannot derive the plan: {}", job_id, job.error().message);
     }
-    context_.loop.run_and_wait([&] {
-      scheduler_.apply_input(
-          [&](Scheduler& scheduler) { scheduler.handle_job_prepared(job_id, job); });
-    });
+    scheduler_.apply_input(
+        [&](Scheduler& scheduler) { scheduler.handle_job_prepared(job_id, job); });
   };
   plans_.rebuild_plan(identity, coordinator_node_id, on_planned);
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "executor/job_channel.h"
 #include "executor/job_retention.h"
@@ -29,7 +30,7 @@ class NodeScheduler final : private SchedulerHost {
   void start_job(JobRequest request, std::shared_ptr<JobChannel> channel);
   /// Reports that the oldest unreleased frame has been freed.
   void release_result_frame(CoordinatorId coordinator_id);
-  [[nodiscard]] JobStatistics get_job_statistics(CoordinatorId coordinator_id) const;
+  [[nodiscard]] JobStatistics get_job_statistics(CoordinatorId coordinator_id);
   /// Must follow each start_job(). Frees the frames that are still in the channel.
   void stop_job(CoordinatorId coordinator_id, StopMode mode);
   /// Makes every node free the work that it keeps for a reconnection of the job.
@@ -43,6 +44,7 @@ class NodeScheduler final : private SchedulerHost {
 
  private:
   void handle_tick();
+  void update_metrics(const SchedulerMetrics& metrics, std::chrono::nanoseconds network_cpu_time);
   void handle_discard(const IncomingMessage& message);
 
   std::chrono::nanoseconds get_time() override;
@@ -78,6 +80,8 @@ class NodeScheduler final : private SchedulerHost {
   StorageConnections storage_connections_{context_};
   JobRetention retention_{context_, scheduler_};
   std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;
+  std::set<CoordinatorId> large_coordinator_ids_;
+  std::atomic<bool> is_tick_pending_ = false;
   mutable std::mutex metrics_mutex_;
   SchedulerMetrics metrics_;
   std::atomic<std::size_t> peak_block_bytes_ = 0;

@@ -18,7 +18,7 @@ void StorageConnections::record_query() { expiry_time_ = Clock::now() + kRetenti
 
 void StorageConnections::handle_tick() {
   const Clock::time_point now = Clock::now();
-  if (pending_node_ids_.empty() && now >= next_round_time_ && now < expiry_time_) {
+  if (pending_node_ids_.empty() && now >= next_round_time_ && now < expiry_time_.load()) {
     next_round_time_ = now + kRoundInterval;
     pending_node_ids_ = list_node_ids(context_.membership, NodeRole::storage);
   }

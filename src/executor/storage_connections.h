@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <vector>
 
@@ -8,19 +9,21 @@
 namespace nearcut {
 
 /// Keeps a gateway that is in use connected to all storage nodes. On a large cluster, most small
-/// queries would otherwise begin with a TLS handshake. Loop thread only.
+/// queries would otherwise begin with a TLS handshake.
 class StorageConnections {
  public:
   explicit StorageConnections(NodeContext& context) : context_(context) {}
 
+  /// Thread-safe.
   void record_query();
+  /// Network thread only.
   void handle_tick();
 
  private:
   using Clock = std::chrono::steady_clock;
 
   NodeContext& context_;
-  Clock::time_point expiry_time_;
+  std::atomic<Clock::time_point> expiry_time_;
   Clock::time_point next_round_time_;
   /// The nodes that the current round has not contacted yet.
   std::vector<NodeId> pending_node_ids_;

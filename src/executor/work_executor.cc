@@ -48,7 +48,7 @@ void WorkExecutor::start_work(WorkRequest request) {
 void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
   const JobIdentity& identity = *requests.front().identity;
   auto permit =
-      std::make_unique<CpuPermit>(cpu_scheduler_, WorkOwner{identity.user, identity.job_id});
+      std::make_unique<CpuPermit>(cpu_scheduler_, WorkOwner{identity.user, identity.group_id});
   const DiskClient client = make_query_client(identity.user, /*is_small=*/false);
   ThreadPool& threads =
       get_large_work_threads(std::ranges::all_of(requests, &WorkRequest::is_link_bound));
@@ -154,7 +154,8 @@ RunningWork* WorkExecutor::find_work(WorkId work_id) {
   return entry == running_work_.end() ? nullptr : &entry->second.work;
 }
 
-void WorkExecutor::sample_activity(bool has_queued_work) {
+void WorkExecutor::sample_activity(bool has_queued_work,
+                                   std::chrono::nanoseconds scheduler_cpu_time) {
   const auto is_sending = [](const auto& entry) {
     return entry.second.work.is_waiting_for_output();
   };
@@ -166,7 +167,7 @@ void WorkExecutor::sample_activity(bool has_queued_work) {
   } else if (cpu_scheduler_.get_other_waiter_count() > 0) {
     cause = Activity::receiving;
   }
-  activity_monitor_.record_state({cpu_scheduler_.get_held_fraction(), cause});
+  activity_monitor_.record_state({cpu_scheduler_.get_held_fraction(), cause, scheduler_cpu_time});
 }
 
 void WorkExecutor::cancel_all_work() {

@@ -11,7 +11,7 @@
 namespace nearcut {
 
 /// Runs each unit of work and shared scan on a thread of its own, and merges on a pool, and reports
-/// the results to the scheduler. Loop thread only, except for join_threads().
+/// the results to the scheduler. Scheduler thread only, except for join_threads().
 class WorkExecutor {
  public:
   WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, DataService& data);
@@ -27,7 +27,7 @@ class WorkExecutor {
 
   [[nodiscard]] ActivityMonitor& get_activity_monitor() { return activity_monitor_; }
   /// Call it on every tick.
-  void sample_activity(bool has_queued_work);
+  void sample_activity(bool has_queued_work, std::chrono::nanoseconds scheduler_cpu_time);
 
   /// Also cancels work that starts later.
   void cancel_all_work();
