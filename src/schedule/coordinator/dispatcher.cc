@@ -32,6 +32,8 @@ constexpr std::size_t kMaxLoadingCount = 2;
 /// The tasks that a batched job dispatches together: the segments of a run have the same replicas.
 constexpr std::int64_t kMaxSiblingCount = 4;
 
+constexpr Time kMinRecallInterval = std::chrono::seconds(2);
+
 constexpr int kImmediateRetryCount = 2;
 constexpr Time kRetryDelayStep = std::chrono::milliseconds(100);
 constexpr int kMaxRetryDelaySteps = 10;
@@ -232,7 +234,11 @@ bool Dispatcher::dispatch_tasks() {
   retry_due_tasks();
   if (routed_cut_index_ != job_.model.get_preferred_cut()) {
     routed_cut_index_ = job_.model.get_preferred_cut();
-    recall_queued_tasks();
+    // Two cuts of equal cost can alternate, and a recalled task may have started already.
+    if (job_.node.now >= next_recall_time_) {
+      next_recall_time_ = job_.node.now + kMinRecallInterval;
+      recall_queued_tasks();
+    }
   }
   // The oldest task goes first, since the merge trees and the client wait for it.
   using Entry = std::tuple<TaskId, std::string_view, Session*>;
@@ -553,19 +559,20 @@ void Dispatcher::move_queued_task(Task& task, const Execution& execution) {
   const Session& current = *execution.route.node;
   const bool must_leave_node =
       current.peer->has_stalled_disk || would_delay_job(task, current, current.execution_count);
-  const std::optional<Route> route =
-      job_.router.find_route(task.id, task.replicas, [&](Session& node) {
-        if (must_leave_node) {
-          return &node != &current && !node.peer->has_stalled_disk;
-        }
-        if (would_read_sooner(node, execution)) {
-          return true;
-        }
-        return is_lagging ? &node != &current
-               : is_overdue
-                   ? node.queued_count == 0
-                   : is_idle(node) && !would_delay_job(task, node, node.execution_count + 1);
-      });
+  std::optional<Route> route = job_.router.find_route(task.id, task.replicas, [&](Session& node) {
+    if (must_leave_node) {
+      return &node != &current && !node.peer->has_stalled_disk;
+    }
+    if (would_read_sooner(node, execution)) {
+      return true;
+    }
+    return is_lagging   ? &node != &current
+           : is_overdue ? node.queued_count == 0
+                        : is_idle(node) && !would_delay_job(task, node, node.execution_count + 1);
+  });
+  if (!route && std::ranges::count(task.replicas, &current) > 0) {
+    route = job_.router.find_offload_route(task.replicas);
+  }
   if (route) {
     release_executions(task);
     start_execution(task, *route, rank + 1);

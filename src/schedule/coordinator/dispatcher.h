@@ -144,6 +144,7 @@ class Dispatcher {
   bool has_all_tasks_ = false;
   /// The preferred cut when the queued executions were routed.
   std::size_t routed_cut_index_;
+  Time next_recall_time_{};
 };
 
 }  // namespace nearcut::schedule
