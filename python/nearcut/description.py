@@ -15,6 +15,7 @@ T = TypeVar("T")
 
 DOCUMENT_SIZE = struct.Struct("<I")
 BOUNDS_DIMENSION = "bnds"
+GRID_MAPPING_PREFIX = "grid_mapping_of_source_"
 # CF requires these attributes to have the type of their variable.
 VARIABLE_TYPED_ATTRIBUTES = frozenset(
     ("flag_masks", "flag_values", "missing_value", "valid_max", "valid_min", "valid_range")
@@ -64,6 +65,24 @@ class ResultDescription:
             shape = [sizes[name] for name in variable.dimensions]
             own_values, values = values[: math.prod(shape)], values[math.prod(shape) :]
             self.coordinates[variable] = own_values.astype(variable.dtype).reshape(shape)
+        self._extract_grid_mapping()
+
+    def _extract_grid_mapping(self) -> None:
+        """Restores the sources' grid mapping from the global attributes that hold it."""
+        attributes = {
+            key.removeprefix(GRID_MAPPING_PREFIX): self.attributes.pop(key)
+            for key in list(self.attributes)
+            if key.startswith(GRID_MAPPING_PREFIX)
+        }
+        if not attributes:
+            return
+        name = "crs"
+        while any(variable.name == name for variable in self.variables):
+            name += "_"
+        mapping = ResultVariable(name, np.dtype(np.int32), (), attributes, None)
+        self.coordinates[mapping] = np.zeros((), mapping.dtype)
+        for variable in self.variables:
+            variable.attributes["grid_mapping"] = name
 
     def select_dimensions(self, values: Sequence[T]) -> tuple[T, ...]:
         """Of one value for each of the four axes, returns those of the dimensions."""

@@ -28,7 +28,8 @@ class NetcdfWriter(OutputWriter):
             self._file.set_fill_off()
             self._file.setncatts(description.attributes)
             for coordinate, values in description.coordinates.items():
-                self._create_variable(coordinate, values.shape)[...] = values
+                chunks = {"chunksizes": values.shape} if "time" in coordinate.dimensions else {}
+                self._create_variable(coordinate, values.shape, **chunks)[...] = values
             options = self._get_chunk_options(description)
             for variable in description.variables:
                 self._create_variable(variable, description.shape, **options)
@@ -52,7 +53,7 @@ class NetcdfWriter(OutputWriter):
             self._file.close()
 
     def _get_chunk_options(self, description: ResultDescription) -> dict[str, Any]:
-        if description.chunk_shape == description.shape:
+        if description.chunk_shape == description.shape and "time" not in description.sizes:
             return {}
         # With a cache smaller than a chunk, HDF5 writes buffers straight to the file.
         return {"chunksizes": description.chunk_shape, "chunk_cache": 1}
@@ -62,7 +63,8 @@ class NetcdfWriter(OutputWriter):
     ) -> Any:
         for name, size in zip(variable.dimensions, shape, strict=True):
             if name not in self._file.dimensions:
-                self._file.createDimension(name, size)
+                # NCO concatenates and averages only along an unlimited dimension.
+                self._file.createDimension(name, None if name == "time" else size)
         created = self._file.createVariable(
             variable.name,
             variable.dtype,

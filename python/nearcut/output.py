@@ -140,7 +140,7 @@ def commit_output(staged_path: Path, path: Path) -> None:
 
 
 def write_output(stream: ResultStream, path: PathLike, writer_type: type[OutputWriter]) -> None:
-    path = Path(path).expanduser().absolute()
+    path = Path(path).expanduser().resolve()
     check_replaceable(path, writer_type.is_directory)
     with tempfile.TemporaryDirectory(".tmp", f"{path.name}.", path.parent) as directory:
         staged_path = Path(directory, "staged")

@@ -9,6 +9,7 @@
 
 #include "base/argument_text.h"
 #include "base/lines.h"
+#include "cli/position_modifiers.h"
 #include "filters/select/position_arrays.h"
 #include "grid/date_text.h"
 
@@ -92,8 +93,7 @@ Result<std::string> join_date_and_time(const std::string& date, const std::strin
 
 /// Maps a heading such as "Latitude (degrees north)" to "lat", "lon", "date" or "time", or to "".
 std::string classify_heading(std::string_view heading) {
-  std::string letters = to_lower_case(heading);
-  std::erase_if(letters, [](unsigned char code) { return std::isalnum(code) == 0; });
+  const std::string letters = normalize_heading(heading);
   for (const std::string name : {"lat", "latitude", "lon", "long", "longitude"}) {
     const std::string direction = name.starts_with("lat") ? "north" : "east";
     for (const char* unit : {"", "deg", "degree", "degrees"}) {
@@ -113,9 +113,40 @@ std::string classify_heading(std::string_view heading) {
   return "";
 }
 
+/// Like classify_heading(), for the headings of Movebank, Darwin Core and GPS loggers.
+std::string classify_archive_heading(std::string_view heading) {
+  const std::string letters = normalize_heading(heading);
+  for (const std::string_view prefix : {"location", "decimal", "position", "gps", "event"}) {
+    if (letters.starts_with(prefix)) {
+      return classify_heading(letters.substr(prefix.size()));
+    }
+  }
+  return letters == "lng" ? "lon" : "";
+}
+
+/// Maps "lat", "lon", "date" and "time" to headings.
+using ColumnNames = std::map<std::string, std::string>;
+
+Result<ColumnNames> parse_column_names(std::string_view text) {
+  const std::vector<std::string> keys = {"lat", "lon", "date", "time"};
+  ColumnNames names;
+  for (const std::string_view element : split_list(text)) {
+    const std::size_t separator_index = element.find('=');
+    const auto index = find_name(keys, trim_whitespace(element.substr(0, separator_index)));
+    if (!index || separator_index == std::string_view::npos) {
+      return make_error(ErrorCode::invalid_argument,
+                        "--track-columns has '{}', expected KEY=HEADING with one of the keys {}",
+                        element, join_names(keys));
+    }
+    names[keys[*index]] = trim_whitespace(element.substr(separator_index + 1));
+  }
+  return names;
+}
+
 class PositionParser {
  public:
-  explicit PositionParser(bool has_time) : has_time_(has_time) {}
+  PositionParser(bool has_time, ColumnNames column_names)
+      : has_time_(has_time), column_names_(std::move(column_names)) {}
 
   /// Reads the record at the start of `lines`, and returns the number of its lines.
   Result<std::size_t> add_record(Lines lines, std::size_t line_number) {
@@ -135,7 +166,8 @@ class PositionParser {
     if (!has_header()) {
       return make_error(
           ErrorCode::invalid_argument,
-          "no line names the columns {}lat and lon, separated by commas, semicolons or tabs",
+          "no line names the columns {}lat and lon, separated by commas, semicolons or tabs; "
+          "--track-columns names columns with other headings",
           has_time_ ? "time, " : "");
     }
     if (positions_.empty()) {
@@ -147,13 +179,48 @@ class PositionParser {
     if (!has_time_of_day_ && !ignored_time_message_.empty()) {
       return make_error(ErrorCode::invalid_argument, "{}", ignored_time_message_);
     }
+    NEARCUT_RETURN_IF_ERROR(modifiers_.check_unnamed_hemispheres());
     return std::move(positions_);
   }
 
  private:
   bool has_header() const {
     return columns_.contains("lat") && columns_.contains("lon") &&
-           (!has_time_ || columns_.size() > 2);
+           (!has_time_ || columns_.size() > 2) &&
+           std::ranges::all_of(column_names_, [this](const auto& entry) {
+             return !is_needed(entry.first) || columns_.contains(entry.first);
+           });
+  }
+
+  bool is_needed(const std::string& key) const {
+    return key == "lat" || key == "lon" || (has_time_ && !key.empty());
+  }
+
+  /// Returns the meaning of each heading, or "".
+  Fields classify_headings(const Fields& headings) const {
+    Fields keys(headings.size());
+    for (const auto& [key, name] : column_names_) {
+      if (const std::optional<std::size_t> index = find_name(headings, name)) {
+        keys[*index] = key;
+      }
+    }
+    // Each step assigns only the meanings that the earlier ones have left open.
+    for (const auto classify : {classify_heading, classify_archive_heading}) {
+      const Fields assigned = keys;
+      const auto is_assigned = [&](const char* key) {
+        return std::ranges::count(assigned, key) > 0;
+      };
+      const bool has_times =
+          classify == classify_archive_heading && (is_assigned("date") || is_assigned("time"));
+      for (std::size_t index = 0; index < headings.size(); ++index) {
+        const std::string key = classify(headings[index]);
+        if (keys[index].empty() && !is_assigned(key.c_str()) &&
+            (key.starts_with('l') || !has_times)) {
+          keys[index] = key;
+        }
+      }
+    }
+    return keys;
   }
 
   Status add_row(Fields fields) {
@@ -196,11 +263,10 @@ class PositionParser {
       column_count_ = headings.size();
       columns_.clear();
       std::string repeated_key;
-      for (std::size_t index = 0; index < headings.size(); ++index) {
-        const std::string key = classify_heading(headings[index]);
-        const bool is_needed = key == "lat" || key == "lon" || (has_time_ && !key.empty());
-        if (is_needed && !columns_.emplace(key, index).second) {
-          repeated_key = key;
+      const Fields keys = classify_headings(headings);
+      for (std::size_t index = 0; index < keys.size(); ++index) {
+        if (is_needed(keys[index]) && !columns_.emplace(keys[index], index).second) {
+          repeated_key = keys[index];
         }
       }
       if (has_header() && !repeated_key.empty()) {
@@ -210,6 +276,7 @@ class PositionParser {
       if (has_header()) {
         static const std::regex time_word("time|hour|hhmm|utc|gmt|^h[rh]?s?$", std::regex::icase);
         record_ignored_time(headings, time_word);
+        NEARCUT_ASSIGN_OR_RETURN(modifiers_, PositionModifiers::create(headings, columns_));
         return std::max<std::size_t>(line_count, 1);
       }
     }
@@ -260,7 +327,8 @@ class PositionParser {
     if (columns_.contains("date") && columns_.contains("time")) {
       NEARCUT_RETURN_IF_ERROR(check_time_format(date, time));
     }
-    return join_date_and_time(date, time);
+    NEARCUT_ASSIGN_OR_RETURN(const std::string text, join_date_and_time(date, time));
+    return modifiers_.apply_time_zone(text, fields);
   }
 
   /// Refuses a row whose meaning depends on what the other rows have.
@@ -300,7 +368,9 @@ class PositionParser {
                           "{} is '{}'; expected decimal degrees, as in -12.5", key,
                           fields[columns_.at(key)]);
       }
-      positions_[key].push_back(*degrees);
+      NEARCUT_ASSIGN_OR_RETURN(const double signed_degrees,
+                               modifiers_.apply_hemisphere(key, *degrees, fields));
+      positions_[key].push_back(signed_degrees);
     }
     NEARCUT_RETURN_IF_ERROR(check_position(positions_["lat"].back().get<double>(),
                                            positions_["lon"].back().get<double>()));
@@ -335,6 +405,8 @@ class PositionParser {
   }
 
   const bool has_time_;
+  const ColumnNames column_names_;
+  PositionModifiers modifiers_;
   bool is_first_row_labelled_ = false;
   bool follows_summary_row_ = false;
   bool has_ordinary_label_ = false;
@@ -356,8 +428,10 @@ class PositionParser {
 
 }  // namespace
 
-Result<Json> parse_position_file(std::string_view text, bool has_time) {
-  PositionParser parser(has_time);
+Result<Json> parse_position_file(std::string_view text, bool has_time,
+                                 std::string_view column_names) {
+  NEARCUT_ASSIGN_OR_RETURN(ColumnNames names, parse_column_names(column_names));
+  PositionParser parser(has_time, std::move(names));
   const std::vector<std::string_view> lines = split_lines(text);
   for (std::size_t index = 0; index < lines.size();) {
     const Result<std::size_t> line_count =

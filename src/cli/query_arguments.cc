@@ -125,11 +125,11 @@ Status append_polygon(const Flag& flag, Json& query) {
   return {};
 }
 
-Status append_positions(const Flag& flag, Json& query) {
+Status append_positions(const std::string& column_names, const Flag& flag, Json& query) {
   const std::string name = get_key(flag);
   const std::string description = fmt::format("the {} file '{}'", name, flag.text);
   NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_text_file(flag.text, description));
-  Result<Json> filter = parse_position_file(text, /*has_time=*/name == "track");
+  Result<Json> filter = parse_position_file(text, /*has_time=*/name == "track", column_names);
   if (!filter) {
     return make_error(filter.error().code, "{}: {}", description, filter.error().message);
   }
@@ -139,11 +139,12 @@ Status append_positions(const Flag& flag, Json& query) {
 }
 
 struct QueryFlag {
-  Status (*apply_flag)(const Flag& flag, Json& query);
+  std::function<Status(const Flag& flag, Json& query)> apply_flag;
   Parameter parameter;
 };
 
-std::vector<QueryFlag> list_query_flags() {
+std::vector<QueryFlag> list_query_flags(const std::string& column_names = "") {
+  const auto append_file = std::bind_front(append_positions, column_names);
   return {
       {set_text, {.name = "--dataset", .help = "The dataset to read", .value_name = "NAME"}},
       {set_version,
@@ -179,14 +180,18 @@ std::vector<QueryFlag> list_query_flags() {
        {.name = "--polygon",
         .help = "Keep the cells inside the polygons of a GeoJSON file",
         .value_name = "FILE"}},
-      {append_positions,
+      {append_file,
        {.name = "--points",
         .help = "Sample the positions of a CSV file with the columns lat and lon",
         .value_name = "FILE"}},
-      {append_positions,
+      {append_file,
        {.name = "--track",
         .help = "Sample the track of a CSV file with the columns time, lat and lon",
         .value_name = "FILE"}},
+      {[](const Flag&, Json&) { return Status(); },
+       {.name = "--track-columns",
+        .help = "The headings of the file of --track or --points, if they are unusual",
+        .value_name = "time=A,lat=B,lon=C"}},
       {append_filter,
        {.name = "--filter",
         .help = "Any filter. All filters run in the order of their flags",
@@ -218,7 +223,8 @@ std::vector<Parameter> make_query_parameters() {
 
 Result<std::string> build_query_text(const Arguments& arguments) {
   const std::optional<std::string> path = arguments.find_text("QUERY");
-  const std::vector<QueryFlag> definitions = list_query_flags();
+  const std::vector<QueryFlag> definitions =
+      list_query_flags(arguments.find_text("--track-columns").value_or(""));
   Json query = Json::object();
   for (const Flag& flag : arguments.get_values()) {
     const auto definition = std::ranges::find_if(

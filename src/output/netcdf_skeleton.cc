@@ -14,6 +14,7 @@
 
 #include "base/file.h"
 #include "output/attribute_type.h"
+#include "output/file_conventions.h"
 #include "result/direct_write.h"
 #include "sources/netcdf_library.h"
 
@@ -101,14 +102,23 @@ class SkeletonBuilder {
  public:
   SkeletonBuilder(Hdf5Scope& scope, const ResultDescription& description,
                   const std::filesystem::path& path)
-      : scope_(scope), description_(description) {
+      : scope_(scope),
+        description_{.axes = description.axes,
+                     .variables = description.variables,
+                     .attributes = description.attributes} {
     const hid_t properties = create_ordered_properties(H5P_FILE_CREATE);
     scope_.check_result(H5Pset_link_creation_order(properties, kCreationOrderFlags));
     file_ = scope_.adopt_identifier(
         H5Fcreate(path.c_str(), H5F_ACC_EXCL, properties, create_access_properties(scope_)));
-    write_attributes(file_, description.attributes, DataType::float64);
+    const std::optional<ResultVariable> mapping = extract_grid_mapping(description_);
+    write_attributes(file_, description_.attributes, DataType::float64);
     for (const ResultCoordinate& coordinate : description.coordinates) {
       add_coordinate(coordinate);
+    }
+    if (mapping) {
+      constexpr double kValue = 0;
+      write_values(create_variable(*mapping, {}, create_ordered_properties(H5P_DATASET_CREATE)),
+                   &kValue);
     }
   }
 
@@ -118,13 +128,18 @@ class SkeletonBuilder {
     if (coordinate.is_bounds) {
       add_bounds_dimension();
     }
-    const hid_t dataset = create_variable(coordinate.variable, {shape.begin(), shape.end()},
-                                          create_ordered_properties(H5P_DATASET_CREATE));
-    scope_.check_result(H5Dwrite(dataset, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT,
-                                 coordinate.values.data()));
+    const hid_t properties = create_ordered_properties(H5P_DATASET_CREATE);
+    if (is_record_coordinate(coordinate.variable)) {
+      constexpr std::int64_t kMaxChunkSize = 1 << 16;
+      const hsize_t chunk_size = std::min(shape.front(), kMaxChunkSize);
+      scope_.check_result(H5Pset_chunk(properties, 1, &chunk_size));
+    }
+    write_values(create_variable(coordinate.variable, {shape.begin(), shape.end()}, properties),
+                 coordinate.values.data());
   }
 
-  hid_t add_data_variable(const ResultVariable& variable, bool is_compressed) {
+  hid_t add_data_variable(std::size_t variable_index, bool is_compressed) {
+    const ResultVariable& variable = description_.variables[variable_index];
     std::vector<hsize_t> shape;
     std::vector<hsize_t> chunk_shape;
     for (const ResultAxis& axis : description_.axes) {
@@ -163,17 +178,30 @@ class SkeletonBuilder {
     return properties;
   }
 
-  hid_t create_space(const std::vector<hsize_t>& shape) {
+  /// NCO concatenates and averages only along an unlimited dimension. For libnetcdf, that is one
+  /// whose coordinate is unlimited, so the data variables keep their fixed layout.
+  static bool is_record_coordinate(const ResultVariable& variable) {
+    return variable.name == "time" && variable.dimensions == std::vector{variable.name};
+  }
+
+  void write_values(hid_t dataset, const double* values) {
+    scope_.check_result(
+        H5Dwrite(dataset, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
+  }
+
+  hid_t create_space(const std::vector<hsize_t>& shape, bool is_unlimited = false) {
+    constexpr hsize_t kUnlimited = H5S_UNLIMITED;
     return scope_.adopt_identifier(
         shape.empty() ? H5Screate(H5S_SCALAR)
-                      : H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
+                      : H5Screate_simple(static_cast<int>(shape.size()), shape.data(),
+                                         is_unlimited ? &kUnlimited : nullptr));
   }
 
   hid_t create_variable(const ResultVariable& variable, const std::vector<hsize_t>& shape,
                         hid_t properties) {
-    const hid_t dataset = scope_.adopt_identifier(
-        H5Dcreate2(file_, variable.name.c_str(), get_hdf5_type(variable.type), create_space(shape),
-                   H5P_DEFAULT, properties, H5P_DEFAULT));
+    const hid_t dataset = scope_.adopt_identifier(H5Dcreate2(
+        file_, variable.name.c_str(), get_hdf5_type(variable.type),
+        create_space(shape, is_record_coordinate(variable)), H5P_DEFAULT, properties, H5P_DEFAULT));
     if (variable.dimensions == std::vector{variable.name}) {
       define_dimension(dataset, variable.name, variable.name);
     } else {
@@ -227,16 +255,16 @@ class SkeletonBuilder {
 
   void write_fill_value(hid_t dataset, const ResultVariable& variable) {
     const hid_t type = get_hdf5_type(variable.type);
-    if (is_floating_point(variable.type)) {
+    if (variable.fill_value) {
+      write_attribute(dataset, "_FillValue", type, {1}, H5T_NATIVE_INT64, &*variable.fill_value);
+    } else if (is_floating_point(variable.type)) {
       const double nan = std::numeric_limits<double>::quiet_NaN();
       write_attribute(dataset, "_FillValue", type, {1}, H5T_NATIVE_DOUBLE, &nan);
-    } else if (variable.fill_value) {
-      write_attribute(dataset, "_FillValue", type, {1}, H5T_NATIVE_INT64, &*variable.fill_value);
     }
   }
 
   Hdf5Scope& scope_;
-  const ResultDescription& description_;
+  ResultDescription description_;
   hid_t file_ = H5I_INVALID_HID;
   std::map<std::string, hid_t> dimensions_;
 };
@@ -248,9 +276,9 @@ Result<std::vector<std::uint64_t>> create_netcdf_skeleton(const ResultDescriptio
   Hdf5Scope scope("create", path);
   SkeletonBuilder builder(scope, description, path);
   std::vector<std::uint64_t> offsets;
-  for (const ResultVariable& variable : description.variables) {
+  for (std::size_t index = 0; index < description.variables.size(); ++index) {
     offsets.push_back(
-        get_values_offset(scope, builder.add_data_variable(variable, /*is_compressed=*/false)));
+        get_values_offset(scope, builder.add_data_variable(index, /*is_compressed=*/false)));
   }
   NEARCUT_RETURN_IF_ERROR(scope.close());
   return offsets;
@@ -276,8 +304,8 @@ Status write_compressed_netcdf(const ResultDescription& description,
   Hdf5Scope scope("write", path);
   SkeletonBuilder builder(scope, description, path);
   std::vector<hid_t> datasets;
-  for (const ResultVariable& variable : description.variables) {
-    datasets.push_back(builder.add_data_variable(variable, /*is_compressed=*/true));
+  for (std::size_t index = 0; index < description.variables.size(); ++index) {
+    datasets.push_back(builder.add_data_variable(index, /*is_compressed=*/true));
   }
   const Status status = produce_chunks([&](const CompressedChunk& chunk) {
     std::vector<hsize_t> origin;

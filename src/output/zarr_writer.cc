@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "output/file_conventions.h"
 #include "output/output_chunks.h"
 
 namespace nearcut {
@@ -39,11 +40,18 @@ class ZarrWriter final : public ResultWriter {
       : description_(std::move(description)), root_(std::move(root)) {}
 
   Status create_store(bool is_compressed) {
+    const std::optional<ResultVariable> mapping = extract_grid_mapping(description_);
     Json metadata = {{".zgroup", {{"zarr_format", kZarrFormat}}},
                      {".zattrs", convert_attributes_to_json(description_.attributes)}};
     NEARCUT_RETURN_IF_ERROR(create_directory(""));
     for (const ResultCoordinate& coordinate : description_.coordinates) {
       NEARCUT_RETURN_IF_ERROR(add_coordinate(coordinate, metadata));
+    }
+    if (mapping) {
+      constexpr std::array<std::int32_t, 1> kValue{};
+      NEARCUT_RETURN_IF_ERROR(add_array(*mapping, {}, {}, nullptr, metadata));
+      NEARCUT_RETURN_IF_ERROR(
+          write_key(get_chunk_key(*mapping, {}), std::as_bytes(std::span(kValue))));
     }
     for (std::size_t index = 0; index < description_.variables.size(); ++index) {
       NEARCUT_RETURN_IF_ERROR(add_data_variable(index, metadata));
@@ -150,10 +158,10 @@ class ZarrWriter final : public ResultWriter {
     const ResultVariable& variable = description_.variables[variable_index];
     const OutputChunks chunks = get_output_chunks(description_, variable_index);
     Json fill_value;
-    if (is_floating_point(variable.type)) {
-      fill_value = "NaN";
-    } else if (variable.fill_value) {
+    if (variable.fill_value) {
       fill_value = *variable.fill_value;
+    } else if (is_floating_point(variable.type)) {
+      fill_value = "NaN";
     }
     return add_array(variable, select_dimensions(chunks.array_shape),
                      select_dimensions(chunks.chunk_shape), fill_value, metadata);
@@ -178,7 +186,7 @@ class ZarrWriter final : public ResultWriter {
     unsynced_keys_.insert(key);
   }
 
-  const ResultDescription description_;
+  ResultDescription description_;
   const std::filesystem::path root_;
   /// Each write opens its own ArrayFile, so these serialize the writes to one chunk.
   std::array<std::mutex, 64> chunk_mutexes_;

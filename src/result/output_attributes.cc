@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "grid/grid_mapping.h"
 #include "grid/units.h"
 
 namespace nearcut {
@@ -119,7 +120,16 @@ Attributes make_output_attributes(const Attributes& attributes, const std::strin
 }
 
 void add_provenance_attributes(const Attributes& source, Attributes& output) {
+  // The first source is the dataset of the query, whose grid the result has.
+  const bool has_grid_mapping =
+      output.contains(std::string(kGridMappingPrefix) + "grid_mapping_name");
   for (const auto& [name, value] : source) {
+    if (name.starts_with(kGridMappingPrefix)) {
+      if (!has_grid_mapping) {
+        output[make_attribute_name(name)] = value;
+      }
+      continue;
+    }
     const std::string key = to_lower_case(name);
     const bool is_identity = std::ranges::count(kIdentityAttributes, key) != 0;
     const bool is_provenance = key == "project" || key == "reference" ||

@@ -34,6 +34,17 @@ TRACK_TEXTS = {
         heading: f"Date,{heading},Lat,Lon\n2020-01-02,06:00,-1.5,200.25\n2020-01-20,00:00,12,-30"
         for heading in ("Time (GMT)", "Time (hh:mm)", "UTC Time", "Time [Z]")
     },
+    "hemisphere_columns": (
+        "time,lat,N/S,lon,hemisphere\n2020-01-02 06:00,1.5,S,200.25,E\n2020-01-20 00:00,12,n,30,W"
+    ),
+    "wind_directions_and_utc": (
+        "time,tz,lat,lon,wind,min,max\n2020-01-02 06:00,UTC,-1.5,200.25,W,1,2\n"
+        "2020-01-20 00:00,GMT,12,-30,NW,1,2"
+    ),
+    "movebank": (
+        "event-id,timestamp,location-long,location-lat,gps:time-to-fix\n"
+        "1,2020-01-02 06:00,200.25,-1.5,9\n2,2020-01-20 00:00,-30,12,9"
+    ),
     "erddap": (
         "longitude,latitude,time\ndegrees_east,degrees_north,UTC\n"
         "200.25,-1.5,2020-01-02 06:00\n-30,12,2020-01-20 00:00\n"
@@ -47,9 +58,9 @@ TRACK_TEXTS = {
 
 @pytest.fixture
 def run_with_file(cluster, tiled_dataset, tmp_path):
-    def run_query(flag, text):
+    def run_query(flag, text, *options):
         (tmp_path / "input.txt").write_text(text, newline="")
-        arguments = ["--dataset", tiled_dataset, flag, tmp_path / "input.txt"]
+        arguments = ["--dataset", tiled_dataset, flag, tmp_path / "input.txt", *options]
         return cluster.run("query", *arguments, "-o", tmp_path / "out.nc", check=False)
 
     return run_query
@@ -65,6 +76,20 @@ def test_positions_are_read_from_csv(run_with_file, tmp_path, form, name, keys):
     assert run_with_file(f"--{name}", TRACK_TEXTS[form]).stderr == ""
     expected = {"name": name} | {key: TRACK[key] for key in keys}
     assert read_filters(tmp_path / "out.nc") == [expected]
+
+
+def test_time_zone_column_is_applied(run_with_file, tmp_path):
+    text = "date,time,Time zone,lat,lon\n2020-01-02,06:00,-08:00,1,2\n2020-01-02,23:00,UTC+1,1,2"
+    assert run_with_file("--track", text).stderr == ""
+    times = read_filters(tmp_path / "out.nc")[0]["time"]
+    assert times == ["2020-01-02 06:00-08:00", "2020-01-02 23:00+1"]
+
+
+def test_option_names_unusual_columns(run_with_file, tmp_path):
+    text = "Fix,Y,X,lat\n2020-01-02 06:00,-1.5,200.25,0\n2020-01-20 00:00,12,-30,0"
+    assert "--track-columns" in run_with_file("--track", text).stderr
+    assert run_with_file("--track", text, "--track-columns", "time=Fix, lat=y,lon=X").stderr == ""
+    assert read_filters(tmp_path / "out.nc") == [{"name": "track"} | TRACK]
 
 
 def test_polygon_is_read_from_geojson(run_with_file, tmp_path):
@@ -91,6 +116,13 @@ def test_polygon_is_read_from_geojson(run_with_file, tmp_path):
         ("--track", "date,Uhrzeit,lat,lon\n2020-01-02,06:00,1,2\n", "line 2: no position has"),
         ("--track", "date,lat,lon\n03.03.20,1,2\n", "line 2: date '03.03.20' is ambiguous"),
         ("--points", "lat,lon,id\n1,2,A\n3,4,B\n2,3,Mean\n", "line 4: the row with 'Mean'"),
+        ("--points", "lat,NS,lon\n-1,N,2\n", "line 2: lat is -1, and its hemisphere"),
+        ("--points", "lat,a,lon\n1,S,2\n3,N,4\n", "'a' may hold the hemisphere of lat"),
+        ("--points", "lat_deg,lat_min,lon\n1,30,2\n", "'lat_min' may hold minutes"),
+        ("--track", "time,tz,lat,lon\n2020-01-02 06:00,PST,1,2\n", "time zone of '2020-01-02"),
+        ("--track", "time,tz,lat,lon\n2020-01-02 06:00,+8,1,2\n", "is '+8'; expected UTC"),
+        ("--track", "time,a,lat,lon\n2020-01-02 06:00,CEST,1,2\n", "'CEST' in column 'a'"),
+        ("--track", "time,a,lat,lon\n2020-01-02 06:00,p.m.,1,2\n", "'p.m.' in column 'a'"),
         ("--polygon", "POLYGON ((1 2))", "not valid JSON"),
     ],
 )

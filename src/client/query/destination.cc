@@ -11,13 +11,23 @@ namespace fs = std::filesystem;
 
 namespace {
 
-fs::path remove_final_separator(const fs::path& path) {
-  return path.has_filename() ? path : path.parent_path();
-}
-
 fs::path get_marker_path(const fs::path& path) { return path.string() + ".nearcut-outdated"; }
 
 }  // namespace
+
+fs::path resolve_output_path(fs::path path) {
+  constexpr int kMaxLinkCount = 40;
+  std::error_code error;
+  for (int count = 0; count < kMaxLinkCount; ++count) {
+    path = path.has_filename() ? path : path.parent_path();
+    const fs::path target = fs::read_symlink(path, error);
+    if (error) {
+      break;
+    }
+    path = path.parent_path() / target;
+  }
+  return path;
+}
 
 Status check_replaceable(const fs::path& path, OutputFormat format) {
   std::error_code error;
@@ -35,7 +45,7 @@ Status check_replaceable(const fs::path& path, OutputFormat format) {
 }
 
 Result<Destination> open_destination(fs::path path) {
-  path = remove_final_separator(path);
+  path = resolve_output_path(path);
   NEARCUT_ASSIGN_OR_RETURN(const OutputFormat format, get_output_format(path));
   NEARCUT_RETURN_IF_ERROR(check_replaceable(path, format));
   NEARCUT_ASSIGN_OR_RETURN(PartialOutput partial_output, PartialOutput::open(path));
@@ -43,7 +53,7 @@ Result<Destination> open_destination(fs::path path) {
 }
 
 Status mark_output_outdated(const fs::path& path) {
-  const fs::path output_path = remove_final_separator(path);
+  const fs::path output_path = resolve_output_path(path);
   const Result<OutputFormat> format = get_output_format(output_path);
   std::error_code error;
   if (!format || !check_replaceable(output_path, *format) ||

@@ -14,6 +14,9 @@ struct Destination {
   PartialOutput partial_output;
 };
 
+/// Removes a final separator and follows symbolic links, so that an output replaces their target.
+[[nodiscard]] std::filesystem::path resolve_output_path(std::filesystem::path path);
+
 /// A file replaces a file, and a Zarr store replaces a Zarr store or an empty directory.
 [[nodiscard]] Status check_replaceable(const std::filesystem::path& path, OutputFormat format);
 

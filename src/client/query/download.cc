@@ -7,6 +7,7 @@
 #include "client/query/background_writer.h"
 #include "client/query/destination.h"
 #include "client/query/query_stream.h"
+#include "output/file_conventions.h"
 
 namespace nearcut {
 namespace {
@@ -77,11 +78,14 @@ class Download final : private ResultConsumer {
       // The request now has a cursor, which pins the versions that the gateway has accepted.
       NEARCUT_RETURN_IF_ERROR(begin_request());
     }
-    const auto open_writer =
-        request_.is_output_compressed ? open_compressing_writer : open_result_writer;
-    auto writer =
-        open_writer(destination_.format, description, destination_.partial_output.get_staged_path(),
-                    mode_, count_usable_processors());
+    const auto open_writer = [&](const ResultDescription& written) {
+      return (request_.is_output_compressed ? open_compressing_writer : open_result_writer)(
+          destination_.format, written, destination_.partial_output.get_staged_path(), mode_,
+          count_usable_processors());
+    };
+    auto writer = request_.missing_value
+                      ? open_filling_writer(description, *request_.missing_value, open_writer)
+                      : open_writer(description);
     if (!writer) {
       is_staged_output_missing_ = writer.error().code == ErrorCode::not_found;
       return tl::unexpected<Error>(writer.error());
@@ -178,16 +182,20 @@ class Download final : private ResultConsumer {
 
 Result<Json> download_query(const Connection& connection, std::string query_text,
                             const DownloadOptions& options) {
-  OutputRequest request{{std::move(query_text), generate_job_id()}, options.is_output_compressed};
+  OutputRequest request{{std::move(query_text), generate_job_id()},
+                        options.is_output_compressed,
+                        options.missing_value};
   // The work of an equal query is not outdated, even if its process keeps this one from starting.
-  if (has_stored_query(options.output_path, request)) {
-    NEARCUT_RETURN_IF_ERROR(remove_outdated_marker(options.output_path));
+  if (const fs::path path = resolve_output_path(options.output_path);
+      has_stored_query(path, request)) {
+    NEARCUT_RETURN_IF_ERROR(remove_outdated_marker(path));
   }
   NEARCUT_ASSIGN_OR_RETURN(const Destination destination, open_destination(options.output_path));
-  if (options.is_output_compressed && destination.format != OutputFormat::netcdf &&
-      destination.format != OutputFormat::zarr) {
+  if ((options.is_output_compressed || options.missing_value) &&
+      destination.format != OutputFormat::netcdf && destination.format != OutputFormat::zarr) {
     return make_error(ErrorCode::invalid_argument,
-                      "cannot compress the output '{}': it must end in .nc or .zarr",
+                      "cannot {} the output '{}': it must end in .nc or .zarr",
+                      options.is_output_compressed ? "compress" : "set the missing value of",
                       destination.path.string());
   }
   return Download(destination, options, std::move(request),

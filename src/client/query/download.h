@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/json.h"
@@ -25,6 +26,8 @@ struct DownloadOptions {
   std::filesystem::path output_path;
   /// For NetCDF and Zarr. A resumption keeps the choice of its query.
   bool is_output_compressed = false;
+  /// Replaces NaN in NetCDF and Zarr, likewise.
+  std::optional<std::int64_t> missing_value;
   /// As in QueryRequest.
   std::int64_t connection_count = kAutomaticConnectionCount;
   /// Is called for every frame, by one thread at a time.

@@ -23,9 +23,13 @@ constexpr const char* kExchangedName = "exchanged";
 /// The earlier Zarr store has this name on a file system that cannot exchange directories.
 constexpr const char* kReplacedName = "replaced";
 constexpr const char* kCompressionKey = "is_output_compressed";
+constexpr const char* kMissingValueKey = "missing_value";
 
 std::string format_output_request(const OutputRequest& request) {
   std::string text = format_query_request({request.query_text, request.job_id, request.cursor});
+  if (request.missing_value) {
+    text.insert(1, fmt::format(R"("{}":{},)", kMissingValueKey, *request.missing_value));
+  }
   return request.is_output_compressed
              ? text.insert(1, fmt::format(R"("{}":true,)", kCompressionKey))
              : text;
@@ -34,8 +38,13 @@ std::string format_output_request(const OutputRequest& request) {
 Result<OutputRequest> parse_output_request(std::string_view text) {
   NEARCUT_ASSIGN_OR_RETURN(Json document, parse_json(text, "the query"));
   const bool is_compressed = document.is_object() && document.erase(kCompressionKey) > 0;
+  std::optional<std::int64_t> missing_value;
+  if (document.contains(kMissingValueKey) && document[kMissingValueKey].is_number_integer()) {
+    missing_value = document[kMissingValueKey].get<std::int64_t>();
+    document.erase(kMissingValueKey);
+  }
   NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, convert_query_request(document));
-  return OutputRequest{std::move(request), is_compressed};
+  return OutputRequest{std::move(request), is_compressed, missing_value};
 }
 
 bool is_present(const std::filesystem::path& path) { return ::access(path.c_str(), F_OK) == 0; }
@@ -67,6 +76,7 @@ bool has_stored_query(const std::filesystem::path& output_path, const OutputRequ
       read_file(get_partial_directory(output_path) / kRequestName).and_then(parse_output_request);
   const Result<Json> query = parse_json(request.query_text, "the query");
   return stored && query && stored->is_output_compressed == request.is_output_compressed &&
+         stored->missing_value == request.missing_value &&
          parse_json(stored->query_text, "the query").value_or(Json()) == *query;
 }
 

@@ -11,6 +11,7 @@ namespace nearcut {
 /// All that a resumption needs.
 struct OutputRequest : QueryRequest {
   bool is_output_compressed = false;
+  std::optional<std::int64_t> missing_value;
 };
 
 [[nodiscard]] std::filesystem::path get_partial_directory(const std::filesystem::path& output_path);

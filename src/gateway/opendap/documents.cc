@@ -1,5 +1,6 @@
 #include "gateway/opendap/documents.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <cctype>
 #include <cmath>
 
@@ -60,8 +61,9 @@ std::string format_attribute(const std::string& name, const AttributeValue& valu
                      join_names(texts));
 }
 
-std::string format_container(std::string_view name, const Attributes& attributes, DataType type) {
-  std::string text = fmt::format("    {} {{\n", encode_url_component(name));
+std::string format_container(std::string_view encoded_name, const Attributes& attributes,
+                             DataType type) {
+  std::string text = fmt::format("    {} {{\n", encoded_name);
   for (const auto& [attribute_name, value] : attributes) {
     // libnetcdf cannot open a dataset with an attribute whose name starts with an escape.
     const bool needs_prefix = !attribute_name.starts_with('_') &&
@@ -106,10 +108,15 @@ std::string format_dds(const std::vector<DapArray>& arrays, std::string_view dat
   return text + fmt::format("}} {};\n", encode_url_component(dataset_name));
 }
 
-std::string format_das(const std::vector<DapArray>& arrays, const Attributes& global_attributes) {
+std::string format_das(const std::vector<DapArray>& arrays, const Attributes& global_attributes,
+                       bool escapes_periods) {
   std::string text = "Attributes {\n";
   for (const DapArray& array : arrays) {
-    text += format_container(array.variable->name, list_attributes(array), array.variable->type);
+    std::string name = encode_url_component(array.variable->name);
+    if (escapes_periods) {
+      boost::replace_all(name, ".", "%2E");
+    }
+    text += format_container(name, list_attributes(array), array.variable->type);
   }
   return text + format_container("NC_GLOBAL", global_attributes, DataType::float64) + "}\n";
 }

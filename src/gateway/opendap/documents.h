@@ -30,9 +30,10 @@ namespace nearcut {
 [[nodiscard]] std::string format_dds(const std::vector<DapArray>& arrays,
                                      std::string_view dataset_name);
 
-/// Returns the Dataset Attribute Structure.
+/// Returns the Dataset Attribute Structure. In DAP2, an unescaped period separates the parts of a
+/// path, but libnetcdf matches only the name as the DDS has it.
 [[nodiscard]] std::string format_das(const std::vector<DapArray>& arrays,
-                                     const Attributes& global_attributes);
+                                     const Attributes& global_attributes, bool escapes_periods);
 
 [[nodiscard]] std::string format_dap_error(const Error& error);
 

@@ -156,7 +156,8 @@ class OpendapService final : public Service {
     NEARCUT_ASSIGN_OR_RETURN(auto view, open_dataset(record, session, exchange));
     const std::string text = suffix == ".dds"
                                  ? format_dds(view->selected_arrays, record.name())
-                                 : format_das(view->all_arrays, view->description.attributes);
+                                 : format_das(view->all_arrays, view->description.attributes,
+                                              !is_libnetcdf_request(exchange));
     session.set_cookie(*view->dataset, exchange);
     view.reset();
     exchange.set_header("Content-Description", "dods_" + suffix.substr(1));

@@ -1,6 +1,7 @@
 #include "sources/cf/cf_file.h"
 
 #include "base/text.h"
+#include "grid/grid_mapping.h"
 #include "sources/array/netcdf_source.h"
 #include "sources/array/zarr_source.h"
 #include "sources/cf/axes.h"
@@ -44,6 +45,16 @@ Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& 
                     gridded.dimension_indices};
 }
 
+void add_grid_mapping(const SourceArray& mapping, Attributes& attributes) {
+  Attributes stated = select_descriptive_attributes(mapping.attributes);
+  // It locates the cells of the source, but not those of a subset.
+  stated.erase("GeoTransform");
+  stated.try_emplace("grid_mapping_name", "latitude_longitude");
+  for (auto& [name, value] : stated) {
+    attributes[std::string(kGridMappingPrefix) + name] = std::move(value);
+  }
+}
+
 /// Results have coordinates and a dimension with these names.
 Status check_variable_name(const std::string& name, const CfFile& file) {
   constexpr std::string_view kReservedNames[] = {"time",     "lat",      "lon", "time_bnds",
@@ -82,6 +93,9 @@ Result<CfFile> decode_cf_file(ArraySource& source, std::string_view file_name,
   CfFile file{.attributes = select_descriptive_attributes(source.attributes),
               .unselected_names = gridded.unselected_names,
               .replaced_attributes = std::move(replaced_attributes)};
+  if (const SourceArray* mapping = find_geographic_mapping(source, *gridded.arrays.front().array)) {
+    add_grid_mapping(*mapping, file.attributes);
+  }
   for (const SourceArray& array : source.arrays) {
     file.array_names.push_back(array.name);
   }

@@ -58,17 +58,19 @@ bool is_geographic_mapping(const SourceArray* mapping) {
 /// rioxarray leaves the coordinates x and y of a geographic raster without attributes.
 bool has_geographic_mapping(const ArraySource& source, const SourceArray& coordinate) {
   return std::ranges::any_of(source.arrays, [&](const SourceArray& field) {
-    const auto has_mapping = [&](const char* attribute_name) {
-      return std::ranges::any_of(list_referenced_arrays(source, field, attribute_name),
-                                 is_geographic_mapping);
-    };
     return std::ranges::count(field.dimensions, coordinate.name) > 0 &&
-           (has_mapping("grid_mapping") ||
-            (!field.attributes.contains("grid_mapping") && has_mapping("coordinates")));
+           find_geographic_mapping(source, field) != nullptr;
   });
 }
 
 }  // namespace
+
+const SourceArray* find_geographic_mapping(const ArraySource& source, const SourceArray& field) {
+  const std::vector<const SourceArray*> arrays = list_referenced_arrays(
+      source, field, field.attributes.contains("grid_mapping") ? "grid_mapping" : "coordinates");
+  const auto mapping = std::ranges::find_if(arrays, is_geographic_mapping);
+  return mapping == arrays.end() ? nullptr : *mapping;
+}
 
 void apply_coordinate_conventions(ArraySource& source) {
   for (SourceArray& array : source.arrays) {

@@ -11,6 +11,11 @@ namespace nearcut {
 /// The units of CDO's absolute time axis, on which 20200131.5 is noon of 2020-01-31.
 inline constexpr std::string_view kAbsoluteTimeUnits = "day as %Y%m%d.%f";
 
+/// Returns the grid mapping of `field` that states latitudes and longitudes in degrees, or nullptr.
+/// xarray may list it only among the `coordinates`.
+[[nodiscard]] const SourceArray* find_geographic_mapping(const ArraySource& source,
+                                                         const SourceArray& field);
+
 /// Gives coordinates the units that their spelling, their name or their grid mapping implies.
 void apply_coordinate_conventions(ArraySource& source);
 

@@ -170,6 +170,9 @@ Result<bool> does_range_type_matter(const LintedField& field, const Packing& sta
 /// Returns whether the removed measurements are those that a producer's range is meant to remove,
 /// as humidities exceed 100%.
 bool is_overshoot(const SourceArray& array, const Packing& packing, const RangeEffect& effect) {
+  if (4 * effect.removed.get_count() > effect.kept.get_count()) {
+    return false;
+  }
   if (is_floating_point(array.type)) {
     return has_floating_point_range(array) || std::isinf(packing.valid_max) ||
            packing.valid_max <= 10 * effect.max_kept_magnitude;
@@ -177,9 +180,7 @@ bool is_overshoot(const SourceArray& array, const Packing& packing, const RangeE
   // NCO packs with a negative scale.
   const double width =
       std::min(packing.valid_max - packing.valid_min, 2 * effect.max_kept_magnitude);
-  return !has_floating_point_range(array) && packing.scale > 0 &&
-         4 * effect.removed.get_count() <= effect.kept.get_count() &&
-         4 * effect.max_excess <= width;
+  return !has_floating_point_range(array) && packing.scale > 0 && 4 * effect.max_excess <= width;
 }
 
 }  // namespace
