@@ -54,6 +54,11 @@ TEST(UnitsTest, ReadsSalinitySpellings) {
   EXPECT_EQ(get_comparable_units({{"units", "1"}}), "1");
 }
 
+TEST(UnitsTest, ReadsSpellingsOfDobsonUnits) {
+  EXPECT_TRUE(are_units_equal("Dobson Units", "DU"));
+  EXPECT_TRUE(are_units_equal("dobsons", "DU"));
+}
+
 TEST(UnitsTest, FindsTemperatureOriginInProducts) {
   EXPECT_EQ(find_temperature_origin("(degrees C) day"), 273.15);
   EXPECT_EQ(find_temperature_origin("km2.K"), 0);

@@ -1,7 +1,6 @@
 """Absent records, int64 values, valid ranges and codecs: ingest stores what the source has."""
 
 import ctypes
-import ctypes.util
 import json
 
 import netCDF4
@@ -11,6 +10,7 @@ import pytest
 import zarr
 from numpy.testing import assert_allclose, assert_array_equal
 
+from harness.testing.hdf5 import DEFAULT, call_hdf5, get_constant
 from harness.testing.ingest import make_source
 
 NAN = np.nan
@@ -124,22 +124,14 @@ def test_valid_max_just_above_the_signed_range_keeps_negative_values(archive):
 
 
 def test_integers_of_reduced_precision_keep_their_sign(archive):
-    library = ctypes.CDLL(ctypes.util.find_library("hdf5_serial"))
-
-    def call_hdf5(name, *arguments):
-        function = getattr(library, name)
-        function.restype = ctypes.c_int64
-        return ctypes.c_int64(function(*arguments))
-
-    default = ctypes.c_int64(0)
-    file = call_hdf5("H5Fopen", bytes(archive.write_source(GRID)), 1, default)
-    int16 = ctypes.c_int64.in_dll(library, "H5T_STD_I16LE_g")
+    file = call_hdf5("H5Fopen", bytes(archive.write_source(GRID)), 1, DEFAULT)
+    int16 = get_constant("H5T_STD_I16LE_g")
     int12 = call_hdf5("H5Tcopy", int16)
     call_hdf5("H5Tset_precision", int12, ctypes.c_size_t(12))
     stored = np.int16(VALUES - 12)
     space = call_hdf5("H5Screate_simple", 3, stored.ctypes.shape, None)
-    dataset = call_hdf5("H5Dcreate2", file, b"v", int12, space, default, default, default)
-    call_hdf5("H5Dwrite", dataset, int16, default, default, default, stored.ctypes)
+    dataset = call_hdf5("H5Dcreate2", file, b"v", int12, space, DEFAULT, DEFAULT, DEFAULT)
+    call_hdf5("H5Dwrite", dataset, int16, DEFAULT, DEFAULT, DEFAULT, stored.ctypes)
     call_hdf5("H5Dclose", dataset)
     call_hdf5("H5Fclose", file)
     assert_array_equal(archive.load_values(), stored.ravel())

@@ -25,7 +25,8 @@ std::string get_text(const DatasetVariable& variable, std::string_view name) {
 
 bool is_named_as_direction(const DatasetVariable& variable) {
   static const std::regex direction_word(
-      " (direction|\\w{0,5}dir|dirp|drct|wd|mwd|[vm]mdr|heading|bearing|azimuth|course|aspect) ");
+      " (direction|(w|wind|wave|cur|swell|m|p)?dir|dirp|drct|wd|mwd|[vm]mdr|heading|bearing|"
+      "azimuth|course|aspect) ");
   static const std::regex other_word(
       " (spread|spreading|width|std|deviation|error|uncertainty|difference|change|shear|bias) ");
   const std::string units = get_text(variable, "units");

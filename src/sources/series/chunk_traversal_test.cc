@@ -40,7 +40,10 @@ class ChunkTraversalTest : public testing::Test {
     std::ofstream(directory_ / "time/.zattrs")
         << R"({"_ARRAY_DIMENSIONS": ["time"], "units": "d since 2020"})";
     std::ofstream(directory_ / ".zgroup") << "{}";
-    SourceSeries series = scan_source_series({directory_}, {}).value();
+    // The store has no chunk of `sst`, so its cells are 0.
+    SeriesOptions options;
+    options.cf_options.profile.variables["sst"].fill_values.emplace();
+    SourceSeries series = scan_source_series({directory_}, options).value();
     series.dataset.layout.segment_shape = {8, 10, 10};
     return series;
   }
