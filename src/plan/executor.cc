@@ -132,6 +132,7 @@ std::size_t get_input_memory_bytes(const QueryPlan& plan, const Work& work,
   std::size_t memory_bytes =
       is_fused(plan, work)
           ? CompressedBand::get_memory_bytes(plan.sources.front().scan,
+                                             plan.fused_stages.front().input_columns,
                                              get_max_source_width(input_pipeline))
           : BufferStorage::get_memory_bytes(*plan.stages.front().input_schema,
                                             get_input_cells(plan, work, input_pipeline));

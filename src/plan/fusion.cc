@@ -26,13 +26,10 @@ void fuse_stages(QueryPlan& plan) {
       std::find_if(plan.stages.begin() + 1, plan.stages.end(), [](const Stage& stage) {
         return !stage.traits.is_predicate || !stage.plan->is_equivalent_to_constraints();
       });
-  const auto* input_plan = consumer == plan.stages.end()
-                               ? nullptr
-                               : dynamic_cast<const CompressedInputPlan*>(consumer->plan.get());
-  if (input_plan == nullptr || plan.sources.size() != 1) {
+  if (consumer == plan.stages.end() || !consumer->plan->accepts_compressed_rows() ||
+      plan.sources.size() != 1) {
     return;
   }
-  const ScanRequest& scan = plan.sources.front().scan;
   const std::vector<StreamVariable>& stored = plan.stages.front().input_schema->variables;
   Stage first = *consumer;
   first.input_columns.clear();
@@ -40,11 +37,7 @@ void fuse_stages(QueryPlan& plan) {
     first.input_columns.push_back(std::ranges::find(stored, variable.id, &StreamVariable::id) -
                                   stored.begin());
   }
-  if (!CompressedBand::supports_scan(scan, first.input_columns)) {
-    return;
-  }
-  first.plan = input_plan->create_compressed_input_plan(scan.dataset->layout.chunk_shape.lat);
-  if (first.plan) {
+  if (CompressedBand::supports_scan(plan.sources.front().scan, first.input_columns)) {
     plan.fused_stages.assign(consumer, plan.stages.end());
     plan.fused_stages.front() = std::move(first);
   }

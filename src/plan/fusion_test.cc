@@ -157,12 +157,12 @@ TEST_F(FusionTest, FusesOnlyMasksThatTheConstraintsDescribe) {
   EXPECT_EQ(count_fused_stages("quality_level >= 4 or quality_level == 1", kRegrid), 0);
   EXPECT_EQ(count_fused_stages("quality_level >= 4 and 1 > 2", kRegrid), 0);
   EXPECT_EQ(count_fused_stages("quality_level >= 4 and sst > 290", kRegrid), 0);
-  EXPECT_EQ(count_fused_stages("", R"({"name": "regrid", "resolution": 3, "method": "bilinear"})"),
-            0);
+  EXPECT_EQ(
+      count_fused_stages("", R"({"name": "regrid", "resolution": 0.1, "method": "bilinear"})"), 0);
 }
 
 TEST_F(FusionTest, GivesTheBitsOfTheGeneralPathOnEveryInstructionSetAndCut) {
-  constexpr std::array kResolutions = {0.9, 1.2, 1.5, 2.5, 3.0, 7.5, 15.0, 45.0};
+  constexpr std::array kResolutions = {0.25, 0.6, 0.9, 1.2, 1.5, 2.5, 3.0, 7.5, 15.0, 45.0};
   constexpr std::array kMasks = {"quality_level >= 4", "quality_level == 5", "quality_level > 1",
                                  ""};
   constexpr std::array kBoxes = {"", R"("lat": [33.1, 80], "lon": [-101, 17])",

@@ -53,7 +53,7 @@ IndexRange read_range(BinaryDecoder& input, std::int64_t size) {
 void fuzz_band(BinaryDecoder input) {
   const auto options = input.read_number<std::uint16_t>();
   set_simd_target_limit(kSimdTargets[(options >> 8) % kSimdTargets.size()]);
-  const BlockShape shape{1, input.read_number<std::uint8_t>() % kMaxCompressedRowCount + 1,
+  const BlockShape shape{1, input.read_number<std::uint8_t>() % strips::kMaxBandRowCount + 1,
                          input.read_number<std::uint8_t>() + 32};
   const Region chunk_region{{0, 1}, 0, {0, shape.lat}, {0, shape.lon}};
   const Region cells{{0, 1}, 0, read_range(input, shape.lat), read_range(input, shape.lon)};

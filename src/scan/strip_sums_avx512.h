@@ -7,110 +7,46 @@
 
 namespace nearcut::strips {
 
-[[NEARCUT_AVX512_VBMI2]] inline RowSet find_occupied_rows(Avx512Kernels, const Word* words,
-                                                          std::size_t row_count) {
-  std::uint64_t halves[2] = {};
-#pragma GCC unroll 4
-  for (std::size_t row = 0; row < kMaxCompressedRowCount; row += 32) {
-    if (row < row_count) {
-      const __m512i upper = _mm512_loadu_si512(words + row);
-      const __m512i lower = _mm512_loadu_si512(words + row + 16);
-      halves[row / 64] |= std::uint64_t{_mm512_kunpackw(_mm512_test_epi32_mask(lower, lower),
-                                                        _mm512_test_epi32_mask(upper, upper))}
-                          << row % 64;
-    }
-  }
-  return RowSet{halves[1]} << 64 | halves[0];
-}
+template <>
+inline constexpr bool kDecodesWhileSumming<Avx512Kernels> = true;
 
-/// Delivers the biased cells of a strip from memory.
+/// Delivers the biased cells of a strip without residuals.
 struct StoredRows {
-  [[nodiscard]] bool is_empty(std::size_t row) const { return cells.selection[row] == 0; }
-
-  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t row, Word /*first_row_mask*/) const {
-    return _mm512_loadu_si512(cells.values + row * cells.row_stride) ^ bias;
+  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t tap, Word /*presence*/) const {
+    return _mm512_load_si512(cells + tap * kStripWidth) ^ bias;
   }
 
   __m512i bias;
-  StripCells cells;
+  const std::uint16_t* cells;
 };
 
 /// Decodes the biased cells of a strip. Each row that is not empty must be read, in order.
 struct DecodedRows {
-  [[nodiscard]] bool is_empty(std::size_t row) const { return presence[row] == 0; }
-
-  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t row, Word first_row_mask) {
-    return values = Avx512Kernels::add_residuals(values, presence[row] & first_row_mask, residuals);
+  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t /*tap*/, Word presence) {
+    return values = Avx512Kernels::add_residuals(values, presence, residuals);
   }
 
   __m512i values;
-  const Word* presence;
   const std::uint16_t* residuals;
 };
 
-/// The sums of one target in the columns of a strip.
+/// The weights of up to this many leading rows are added by a lookup.
+inline constexpr std::size_t kMaxHeadCount = 4;
+
+/// Adds `kRowCount` rows, or any number if that is 0. The sums are continued if `kHeadCount` is 0.
+template <std::size_t kHeadCount, std::size_t kRowCount>
 class StripSums {
  public:
-  [[NEARCUT_AVX512_VBMI2]] explicit StripSums(std::uint16_t biased_zero)
-      : zero_cells_(_mm512_set1_epi16(biased_zero)),
-        zeros_(_mm512_set1_pd(kUnitBase + biased_zero)) {
-#pragma GCC unroll 4
-    for (int part = 0; part < kPartCount; ++part) {
-      lane_indices_[part] = _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7) + 8 * part;
-    }
-  }
-
-  template <typename Rows>
-  [[NEARCUT_AVX512_VBMI2]] void sum_target(const StripTarget& target, std::int64_t column,
-                                           const Word* selection, Rows& rows) {
-    double* const values = target.values + column;
-    double* const weights = target.weights + column;
-#pragma GCC unroll 4
-    for (int part = 0; part < kPartCount; ++part) {
-      values_[part] = weights_[part] = _mm512_setzero_pd();
-    }
-    const std::size_t first_row = target.first_row;
-    Word first_row_mask = target.first_row_mask;
-    Word columns = 0;
-    std::size_t tap = 0;
-    if (target.has_head) {
-      __m512i subsets = _mm512_setzero_si512();
-#pragma GCC unroll 4
-      for (; tap < kHeadRowCount; ++tap, first_row_mask = ~Word{0}) {
-        const Word bits = selection[first_row + tap];
-        columns |= bits;
-        add_values(rows.read_row(first_row + tap, first_row_mask), bits, target.taps[tap].weight);
-        subsets = _mm512_mask_add_epi16(subsets, bits, subsets, _mm512_set1_epi16(1 << tap));
-      }
-#pragma GCC unroll 4
-      for (int part = 0; part < kPartCount; ++part) {
-        weights_[part] =
-            _mm512_permutex2var_pd(_mm512_load_pd(target.head_weights),
-                                   _mm512_permutexvar_epi16(lane_indices_[part], subsets),
-                                   _mm512_load_pd(target.head_weights + 8));
-      }
-    } else if (target.is_continued) {
-#pragma GCC unroll 4
-      for (int part = 0; part < kPartCount; ++part) {
-        values_[part] = _mm512_loadu_pd(values + 8 * part);
-        weights_[part] = _mm512_loadu_pd(weights + 8 * part);
+  [[NEARCUT_AVX512_VBMI2, gnu::noinline, gnu::flatten]] static void sum_rows(const BandRows& rows) {
+    StripSums sums(rows);
+    const std::size_t strip_count = rows.band.strip_count;
+    for (std::size_t first = 0; first < strip_count; first += kStripsPerWord) {
+      Strip* const strips = &rows.band.strips[first];
+      for (Word bits = rows.find_occupied_strips(first, sums.get_row_count()); bits != 0;
+           bits &= bits - 1) {
+        sums.sum_strip(strips[std::countr_zero(bits)]);
       }
     }
-    for (; tap < target.row_count; ++tap, first_row_mask = ~Word{0}) {
-      const std::size_t row = first_row + tap;
-      if (rows.is_empty(row)) {
-        continue;
-      }
-      columns |= selection[row];
-      add_values(rows.read_row(row, first_row_mask), selection[row], target.taps[tap].weight);
-      add_weights(selection[row], target.taps[tap].weight);
-    }
-#pragma GCC unroll 4
-    for (int part = 0; part < kPartCount; ++part) {
-      _mm512_storeu_pd(values + 8 * part, values_[part]);
-      _mm512_storeu_pd(weights + 8 * part, weights_[part]);
-    }
-    target.mark_groups(column, columns);
   }
 
  private:
@@ -118,55 +54,154 @@ class StripSums {
   /// The low bits of this number's mantissa count units, which converts a cell without rounding.
   static constexpr double kUnitBase = 0x1p52;
 
-  [[NEARCUT_AVX512_VBMI2]] void add_values(__m512i cells, Word bits, double weight) {
+  [[NEARCUT_AVX512_VBMI2]] explicit StripSums(const BandRows& rows)
+      : rows_(rows),
+        first_row_mask_(rows.first_row < rows.band.decoded_row_count ? 0 : ~Word{0}),
+        bias_(rows.band.bias),
+        zero_cells_(_mm512_set1_epi16(rows.biased_zero)),
+        zeros_(_mm512_set1_pd(kUnitBase + rows.biased_zero)) {
+#pragma GCC unroll 4
+    for (int part = 0; part < kPartCount; ++part) {
+      lane_indices_[part] = _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7) + 8 * part;
+    }
+    constexpr std::array<std::uint16_t, kMaxHeadCount> kSubsets = {0xaaaa, 0xcccc, 0xf0f0, 0xff00};
+#pragma GCC unroll 4
+    for (std::size_t tap = 0; tap < kHeadCount; ++tap) {
+      head_weights_[tap] = _mm512_set1_pd(rows.taps[tap].weight);
+#pragma GCC unroll 2
+      for (int half = 0; half < 2; ++half) {
+        subset_weights_[half] = _mm512_mask_add_pd(subset_weights_[half], kSubsets[tap] >> 8 * half,
+                                                   subset_weights_[half], head_weights_[tap]);
+      }
+    }
+  }
+
+  [[nodiscard]] std::size_t get_row_count() const {
+    return kRowCount > 0 ? kRowCount : rows_.taps.size();
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] void sum_strip(Strip& strip) {
+    if (std::uint16_t* const last_row = strip.last_row; last_row != nullptr) {
+      DecodedRows source{_mm512_load_si512(last_row), strip.cells};
+      sum_source(strip, source);
+      _mm512_store_si512(last_row, source.values);
+      strip.cells = source.residuals;
+      __builtin_prefetch(source.residuals + kStripWidth);
+      __builtin_prefetch(source.residuals + 2 * kStripWidth);
+    } else {
+      StoredRows source{_mm512_set1_epi16(bias_), strip.cells + rows_.first_row * kStripWidth};
+      sum_source(strip, source);
+    }
+  }
+
+  template <typename Source>
+  [[NEARCUT_AVX512_VBMI2]] void sum_source(const Strip& strip, Source& source) {
+    const std::int64_t column = strip.column;
+    const Word* const validity = strip.validity + rows_.first_row;
+    Word columns = 0;
+#pragma GCC unroll 4
+    for (int part = 0; part < kPartCount; ++part) {
+      values_[part] =
+          kHeadCount > 0 ? __m512d{} : _mm512_loadu_pd(rows_.values + column + 8 * part);
+    }
+    __m512i subsets = _mm512_setzero_si512();
+#pragma GCC unroll 4
+    for (std::size_t tap = 0; tap < kHeadCount; ++tap) {
+      columns |= validity[tap];
+      add_values(source, tap, validity[tap], head_weights_[tap]);
+      subsets = _mm512_mask_add_epi16(subsets, validity[tap], subsets, _mm512_set1_epi16(1 << tap));
+    }
+#pragma GCC unroll 4
+    for (int part = 0; part < kPartCount; ++part) {
+      weights_[part] = kHeadCount > 0
+                           ? _mm512_permutex2var_pd(subset_weights_[0],
+                                                    _mm512_maskz_permutexvar_epi16(
+                                                        kLowWords, lane_indices_[part], subsets),
+                                                    subset_weights_[1])
+                           : _mm512_loadu_pd(rows_.weights + column + 8 * part);
+    }
+    const std::size_t row_count = get_row_count();
+#pragma GCC unroll 2
+    for (std::size_t tap = kHeadCount; tap < row_count; ++tap) {
+      if (kRowCount > 0 || validity[tap] != 0) {
+        const __m512d weight = _mm512_set1_pd(rows_.taps[tap].weight);
+        columns |= validity[tap];
+        add_values(source, tap, validity[tap], weight);
+        add_weights(validity + tap, weight);
+      }
+    }
+#pragma GCC unroll 4
+    for (int part = 0; part < kPartCount; ++part) {
+      _mm512_storeu_pd(rows_.values + column + 8 * part, values_[part]);
+      _mm512_storeu_pd(rows_.weights + column + 8 * part, weights_[part]);
+    }
+    rows_.mark_groups(column, columns);
+  }
+
+  template <typename Source>
+  [[NEARCUT_AVX512_VBMI2]] void add_values(Source& source, std::size_t tap, Word bits,
+                                           __m512d weight) {
+    const __m512i cells = source.read_row(tap, tap == 0 ? bits & first_row_mask_ : bits);
     const __m512i selected = _mm512_mask_mov_epi16(zero_cells_, bits, cells);
 #pragma GCC unroll 4
     for (int part = 0; part < kPartCount; ++part) {
       const __m512d numbers = _mm512_castsi512_pd(
-          _mm512_mask_permutexvar_epi16(_mm512_castpd_si512(_mm512_set1_pd(kUnitBase)), 0x11111111,
+          _mm512_mask_permutexvar_epi16(_mm512_castpd_si512(_mm512_set1_pd(kUnitBase)), kLowWords,
                                         lane_indices_[part], selected));
-      values_[part] = _mm512_fmadd_pd(numbers - zeros_, _mm512_set1_pd(weight), values_[part]);
+      values_[part] = _mm512_fmadd_pd(numbers - zeros_, weight, values_[part]);
     }
   }
 
-  [[NEARCUT_AVX512_VBMI2]] void add_weights(Word bits, double weight) {
+  [[NEARCUT_AVX512_VBMI2]] void add_weights(const Word* word, __m512d weight) {
 #pragma GCC unroll 4
     for (int part = 0; part < kPartCount; ++part) {
-      weights_[part] = _mm512_mask_add_pd(weights_[part], static_cast<__mmask8>(bits >> 8 * part),
-                                          weights_[part], _mm512_set1_pd(weight));
+      const __mmask8 bits = reinterpret_cast<const std::uint8_t*>(word)[part];
+      weights_[part] = _mm512_mask_add_pd(weights_[part], bits, weights_[part], weight);
     }
   }
 
+  /// The first 16 bits of each lane of 64.
+  static constexpr __mmask32 kLowWords = 0x11111111;
+
+  /// A copy, which the stores of vectors cannot alias.
+  const BandRows rows_;
+  /// All bits are clear if the first row is already decoded, and otherwise set.
+  const Word first_row_mask_;
+  const std::uint16_t bias_;
   const __m512i zero_cells_;
   const __m512d zeros_;
   __m512i lane_indices_[kPartCount];
+  __m512d head_weights_[kMaxHeadCount];
+  /// The sum of the weights of each subset of the leading rows.
+  __m512d subset_weights_[2] = {};
   __m512d values_[kPartCount];
   __m512d weights_[kPartCount];
 };
 
-template <typename Rows>
-[[NEARCUT_AVX512_VBMI2]] void sum_rows(const StripTargets& targets, std::int64_t column,
-                                       const Word* selection, Rows rows, RowSet occupied_rows) {
-  StripSums sums(targets.biased_zero);
-  for (TargetCursor cursor(targets, occupied_rows); cursor.has_target();) {
-    sums.sum_target(cursor.take_target(), column, selection, rows);
+[[NEARCUT_AVX512_VBMI2]] inline void skip_rows(const StripBand& band, std::size_t end_row) {
+  for (Strip& strip : band.strips.first(band.strip_count)) {
+    for (std::size_t row = band.decoded_row_count; strip.last_row != nullptr && row < end_row;
+         ++row) {
+      _mm512_store_si512(strip.last_row,
+                         Avx512Kernels::add_residuals(_mm512_load_si512(strip.last_row),
+                                                      strip.validity[row], strip.cells));
+    }
   }
 }
 
-[[NEARCUT_AVX512_VBMI2, gnu::noinline, gnu::flatten]] inline void sum_cells(
-    Avx512Kernels, const StripTargets& targets, const StripCells& cells, RowSet occupied_rows) {
-  sum_rows(targets, cells.column, cells.selection,
-           StoredRows{_mm512_set1_epi16(targets.bias), cells}, occupied_rows);
-}
-
-/// Decodes `rows`, which are those of `targets` and start a strip, and adds the cells of
-/// `selection`. Each valid cell has a residual, and `occupied_rows` are the rows with one.
-[[NEARCUT_AVX512_VBMI2, gnu::noinline, gnu::flatten]] inline void sum_residuals(
-    const StripTargets& targets, std::int64_t column, const DifferenceRows<std::uint16_t>& rows,
-    const Word* selection, RowSet occupied_rows) {
-  const __m512i values = _mm512_loadu_si512(rows.predictions) ^ _mm512_set1_epi16(targets.bias);
-  sum_rows(targets, column, selection, DecodedRows{values, rows.presence, rows.residuals},
-           occupied_rows);
+inline void sum_rows(Avx512Kernels, const BandRows& rows) {
+  static constexpr std::array kKernels = {StripSums<4, 0>::sum_rows, StripSums<1, 1>::sum_rows,
+                                          StripSums<2, 2>::sum_rows, StripSums<3, 3>::sum_rows,
+                                          StripSums<4, 4>::sum_rows, StripSums<4, 5>::sum_rows,
+                                          StripSums<4, 6>::sum_rows};
+  if (rows.first_row > rows.band.decoded_row_count) {
+    skip_rows(rows.band, rows.first_row);
+  }
+  if (rows.is_continued) {
+    StripSums<0, 0>::sum_rows(rows);
+  } else {
+    kKernels[rows.taps.size() < kKernels.size() ? rows.taps.size() : 0](rows);
+  }
 }
 
 }  // namespace nearcut::strips

@@ -10,17 +10,26 @@
 
 namespace nearcut {
 
-/// Target rows with random heights and weights that cover `rows`, and their sums.
+struct TargetRow {
+  RowSums sums;
+  std::span<const Tap> taps;
+  bool is_continued = false;
+};
+
+/// Target rows with random heights and weights within `rows`, and their sums.
 struct TestTargets {
   TestTargets(IndexRange rows, std::int64_t width, std::int32_t stored_zero, std::uint64_t seed) {
     std::mt19937_64 random(seed);
     const std::uint64_t max_height = std::array{3, 6, 12, 200}[random() % 4];
     for (std::int64_t row = rows.begin; row < rows.end;) {
       const bool is_first = targets.empty();
+      // A target starts at the last row of the one before it, or skips up to two rows.
+      row = std::clamp<std::int64_t>(row + std::array{-1, -1, 0, 0, 0, 1, 2}[random() % 7],
+                                     rows.begin, rows.end - 1);
       const std::int64_t end_row =
-          std::min<std::int64_t>(row + 2 + random() % max_height, rows.end);
+          std::min<std::int64_t>(row + 1 + random() % max_height, rows.end);
       std::vector<Tap>& row_taps = taps.emplace_back();
-      for (row -= !is_first && random() % 2 == 0 ? 1 : 0; row < end_row; ++row) {
+      for (; row < end_row; ++row) {
         row_taps.push_back({row, 1 / static_cast<double>(1 + random() % 1000)});
       }
       const std::size_t size = get_row_stride(width) + 2 * kRowSumPadding;
@@ -66,7 +75,10 @@ inline Status sum_band(const ScanRequest& scan, std::span<const ChunkVisit> visi
   for (const ChunkVisit& visit : visits) {
     NEARCUT_RETURN_IF_ERROR(band.add_chunk(visit));
   }
-  return band.accumulate_rows(0, targets.targets);
+  for (const TargetRow& target : targets.targets) {
+    band.accumulate_rows(0, target.taps, target.sums, target.is_continued);
+  }
+  return {};
 }
 
 }  // namespace nearcut

@@ -101,6 +101,9 @@ class FilterPlan {
   /// Returns true if the filter keeps exactly the cells that satisfy get_value_constraints().
   [[nodiscard]] virtual bool is_equivalent_to_constraints() const { return false; }
 
+  /// Returns true if the filter can consume Buffer::compressed_rows.
+  [[nodiscard]] virtual bool accepts_compressed_rows() const { return false; }
+
   /// A filter with a merge axis is a mergeable reducer. Its merging filter writes output only in
   /// finalize(), and the driver may clip or divide its input regions along the merge axes.
   [[nodiscard]] virtual MergeAxes get_merge_axes() const { return {}; }

@@ -44,31 +44,20 @@ std::int64_t count_max_open_rows(const AxisMapping& mapping, IndexRange rows) {
   return max_count;
 }
 
-/// Returns the most target rows that read any `row_count` consecutive source rows, or nothing
-/// unless they follow each other as CompressedRows::accumulate_rows() requires.
-std::optional<std::int64_t> count_max_band_targets(const AxisMapping& mapping,
-                                                   std::int64_t row_count) {
-  std::int64_t max_count = 1;
-  std::int64_t first_row = 0;
-  const auto get_last_index = [&](std::int64_t row) {
-    return mapping.get_taps(row).back().source_index;
-  };
+/// Returns true if the targets read their rows as CompressedRows::accumulate_rows() requires.
+bool reads_rows_in_order(const AxisMapping& mapping) {
+  std::int64_t last_index = 0;
   for (std::int64_t row = 0; row < mapping.get_target_count(); ++row) {
-    const std::span<const Tap> taps = mapping.get_taps(row);
-    if (taps.empty()) {
-      return std::nullopt;
+    if (const std::span<const Tap> taps = mapping.get_taps(row); !taps.empty()) {
+      const std::int64_t first_index = taps.front().source_index;
+      if (first_index < last_index ||
+          taps.back().source_index != first_index + std::ssize(taps) - 1) {
+        return false;
+      }
+      last_index = taps.back().source_index;
     }
-    const std::int64_t first_index = taps.front().source_index;
-    if (get_last_index(row) - first_index + 1 != std::ssize(taps) ||
-        (row > 0 && !IndexRange{0, 2}.contains(first_index - get_last_index(row - 1)))) {
-      return std::nullopt;
-    }
-    while (get_last_index(first_row) + row_count <= first_index) {
-      ++first_row;
-    }
-    max_count = std::max(max_count, row + 1 - first_row);
   }
-  return max_count;
+  return true;
 }
 
 /// Returns RowSums::stored_zero: the stored value that decodes closest to 0.
@@ -88,13 +77,10 @@ std::int32_t find_stored_zero(const Column& column) {
 /// The order of each sum follows from its taps alone, so no result depends on regions or buffers.
 class WeightedMeanFilter final : public Filter {
  public:
-  /// `band_target_count` is the most target rows that read a compressed buffer, or 0 if no buffer
-  /// is compressed.
   WeightedMeanFilter(const Schema& input_schema, const Schema& output_schema,
-                     const RegridWeights& weights, std::int64_t band_target_count)
+                     const RegridWeights& weights)
       : input_schema_(input_schema),
         weights_(weights),
-        band_target_count_(band_target_count),
         output_buffer_(output_schema),
         sums_(output_schema.variables.size()) {}
 
@@ -103,9 +89,7 @@ class WeightedMeanFilter final : public Filter {
     target_lon_ = output_region.lon;
     source_region_ = weights_.mapping.get_source_region(output_region);
     columns_ = allocate_target_columns(weights_.mapping.lon, output_region.lon, arena);
-    open_row_count_ = band_target_count_ > 0 ? std::min(band_target_count_, rows_.size())
-                                             : count_max_open_rows(weights_.mapping.lat, rows_);
-    band_targets_ = arena.allocate_array<TargetRow>(band_target_count_);
+    open_row_count_ = count_max_open_rows(weights_.mapping.lat, rows_);
     for (SumRing& ring : sums_) {
       ring = {
           arena.allocate_array<double>(kRowSumPadding + open_row_count_ * 2 * get_sum_array_size()),
@@ -136,7 +120,6 @@ class WeightedMeanFilter final : public Filter {
 
   Status init(const Region& output_region) override {
     next_input_ = {};
-    next_row_ = rows_.end;
     fill_target_columns(weights_.mapping.lon, weights_.column_threshold_factors, output_region.lon,
                         columns_);
     for (std::size_t index = 0; index < sums_.size(); ++index) {
@@ -158,28 +141,20 @@ class WeightedMeanFilter final : public Filter {
     }
     Buffer input = source;
     input.columns = input_columns_;
-    if (input.lat.begin == source_region_.lat.begin) {
-      restart_at_row(rows_.begin);
-    } else if (std::pair(input.time_index, input.lat.begin) != next_input_) {
-      restart_at_row(find_started_rows_end(weights_.mapping.lat, rows_, input.lat.begin));
-    }
-    next_input_ = {input.time_index, input.lat.end};
-    const bool is_compressed = input.compressed_rows != nullptr;
     for (std::size_t index = 0; index < sums_.size(); ++index) {
       sums_[index].stored_zero = find_stored_zero(input.columns[index]);
-      if (is_compressed) {
-        NEARCUT_RETURN_IF_ERROR(accumulate_compressed_rows(input, index));
-      }
     }
+    if (input.lat.begin == source_region_.lat.begin) {
+      next_row_ = rows_.begin;
+    } else if (std::pair(input.time_index, input.lat.begin) != next_input_) {
+      next_row_ = find_started_rows_end(weights_.mapping.lat, rows_, input.lat.begin);
+    }
+    next_input_ = {input.time_index, input.lat.end};
     for (; next_row_ < rows_.end && is_row_complete(next_row_, input); ++next_row_) {
       for (std::size_t index = 0; index < sums_.size(); ++index) {
-        const RowSums sums =
-            is_compressed ? get_sums(index, next_row_) : accumulate_row(input, index, next_row_);
-        compute_row_means(sums, columns_, weights_.row_threshold_factors[next_row_],
-                          input.columns[index].type, output_buffer_.get_next_row(index));
-        if (is_compressed) {
-          clear_row_sums(sums);  // They are still in the L1 cache.
-        }
+        compute_row_means(accumulate_row(input, index, next_row_), columns_,
+                          weights_.row_threshold_factors[next_row_], input.columns[index].type,
+                          output_buffer_.get_next_row(index));
         if (!sums_[index].bounds.empty()) {
           clamp_row_means(get_bounds(index, next_row_), weights_.mapping.lon, target_lon_,
                           source_region_.lon.begin, output_buffer_.get_next_row(index));
@@ -193,7 +168,7 @@ class WeightedMeanFilter final : public Filter {
     }
     const std::int64_t started_end =
         find_started_rows_end(weights_.mapping.lat, {next_row_, rows_.end}, input.lat.end);
-    for (std::int64_t row = next_row_; row < started_end && !is_compressed; ++row) {
+    for (std::int64_t row = next_row_; row < started_end; ++row) {
       for (std::size_t index = 0; index < sums_.size(); ++index) {
         accumulate_row(input, index, row);
       }
@@ -212,16 +187,6 @@ class WeightedMeanFilter final : public Filter {
     /// That of the current buffer.
     std::int32_t stored_zero = 0;
   };
-
-  /// Drops the sums of the rows that the input has left unfinished.
-  void restart_at_row(std::int64_t row) {
-    for (std::int64_t slot = 0; slot < open_row_count_ && next_row_ != rows_.end; ++slot) {
-      for (std::size_t index = 0; index < sums_.size(); ++index) {
-        clear_row_sums(get_sums(index, slot));
-      }
-    }
-    next_row_ = row;
-  }
 
   /// Sets `input_columns_`, in which only the variables that are summed as integers are packed.
   void decode_columns(const Buffer& source) {
@@ -274,54 +239,40 @@ class WeightedMeanFilter final : public Filter {
     return taps.empty() || taps.back().source_index < input.lat.end;
   }
 
-  RowSums get_sums(std::size_t variable_index, std::int64_t row) const {
+  RowSums accumulate_row(const Buffer& input, std::size_t variable_index, std::int64_t row) {
     const SumRing& ring = sums_[variable_index];
-    const std::int64_t slot = row % open_row_count_;
-    const std::int64_t width = source_region_.lon.size();
+    const std::int64_t slot = open_row_count_ > 1 ? row % open_row_count_ : 0;
     double* values = &ring.arrays[kRowSumPadding + slot * 2 * get_sum_array_size()];
-    return {values, values + get_sum_array_size(),
-            &ring.occupied_groups[slot * get_group_word_count(width)], width, ring.stored_zero};
-  }
-
-  /// Returns the part of target `row` that reads the source rows `lat`.
-  TargetRow get_target_row(IndexRange lat, std::size_t variable_index, std::int64_t row) const {
+    const Column& column = input.columns[variable_index];
+    const RowSums sums{values, values + get_sum_array_size(),
+                       &ring.occupied_groups[slot * get_group_word_count(input.lon.size())],
+                       input.lon.size(), ring.stored_zero};
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     auto first = taps.begin();
     auto last = taps.end();
-    if (!taps.empty() &&
-        !(lat.contains(taps.front().source_index) && lat.contains(taps.back().source_index))) {
-      first = std::ranges::lower_bound(taps, lat.begin, {}, &Tap::source_index);
-      last = std::ranges::lower_bound(taps, lat.end, {}, &Tap::source_index);
+    if (!taps.empty() && !(input.lat.contains(taps.front().source_index) &&
+                           input.lat.contains(taps.back().source_index))) {
+      first = std::ranges::lower_bound(taps, input.lat.begin, {}, &Tap::source_index);
+      last = std::ranges::lower_bound(taps, input.lat.end, {}, &Tap::source_index);
     }
-    return {get_sums(variable_index, row), {first, last}, first != taps.begin()};
-  }
-
-  RowSums accumulate_row(const Buffer& input, std::size_t variable_index, std::int64_t row) {
-    const auto [sums, taps, is_continued] = get_target_row(input.lat, variable_index, row);
-    const SourceRows source{input.columns[variable_index], input.lat.begin, taps};
+    const SourceRows source{column, input.lat.begin, {first, last}};
+    const bool is_continued = first != taps.begin();
+    if (input.compressed_rows != nullptr) {
+      if (!is_continued) {
+        clear_row_sums(sums);
+      }
+      input.compressed_rows->accumulate_rows(variable_index, source.taps, sums, is_continued);
+      return sums;
+    }
     accumulate_source_rows(source, sums, is_continued);
-    if (!sums_[variable_index].bounds.empty()) {
+    if (!ring.bounds.empty()) {
       extend_value_bounds(source, get_bounds(variable_index, row), is_continued);
     }
     return sums;
   }
 
-  /// Adds `input` to all target rows that read it.
-  Status accumulate_compressed_rows(const Buffer& input, std::size_t variable_index) {
-    const std::int64_t count =
-        find_started_rows_end(weights_.mapping.lat, {next_row_, rows_.end}, input.lat.end) -
-        next_row_;
-    for (std::int64_t index = 0; index < count; ++index) {
-      band_targets_[index] = get_target_row(input.lat, variable_index, next_row_ + index);
-    }
-    return count == 0
-               ? Status()
-               : input.compressed_rows->accumulate_rows(variable_index, band_targets_.first(count));
-  }
-
   const Schema& input_schema_;
   const RegridWeights& weights_;
-  const std::int64_t band_target_count_;
   OutputBuffer output_buffer_;
   IndexRange rows_;
   IndexRange target_lon_;
@@ -329,7 +280,6 @@ class WeightedMeanFilter final : public Filter {
   TargetColumns columns_;
   std::vector<SumRing> sums_;
   std::int64_t open_row_count_ = 0;
-  std::span<TargetRow> band_targets_;
   /// The first unfinished target row of this time step.
   std::int64_t next_row_ = 0;
   /// The time index and first row of the next buffer, unless the input skips rows.
@@ -340,34 +290,21 @@ class WeightedMeanFilter final : public Filter {
   std::span<std::uint8_t> indicators_;
 };
 
-class WeightedMeanPlan final : public MatchablePlan, public CompressedInputPlan {
+class WeightedMeanPlan final : public MatchablePlan {
  public:
-  WeightedMeanPlan(const Schema& input_schema, Schema output_schema,
-                   std::shared_ptr<const RegridWeights> weights, double output_cells_per_input_cell,
-                   std::int64_t band_target_count = 0)
+  WeightedMeanPlan(const Schema& input_schema, Schema output_schema, RegridWeights weights,
+                   double output_cells_per_input_cell)
       : MatchablePlan(std::move(output_schema)),
         input_schema_(input_schema),
         weights_(std::move(weights)),
-        output_cells_per_input_cell_(output_cells_per_input_cell),
-        band_target_count_(band_target_count) {}
-
-  std::unique_ptr<FilterPlan> create_compressed_input_plan(
-      std::int64_t max_row_count) const override {
-    const auto count = count_max_band_targets(weights_->mapping.lat, max_row_count);
-    if (!count || *count > kMaxCompressedTargetCount || !weights_->row_coverages.empty()) {
-      return nullptr;
-    }
-    return std::make_unique<WeightedMeanPlan>(input_schema_, get_output_schema(), weights_,
-                                              output_cells_per_input_cell_, *count);
-  }
+        output_cells_per_input_cell_(output_cells_per_input_cell) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
-    return {weights_->mapping.get_source_region(output_region)};
+    return {weights_.mapping.get_source_region(output_region)};
   }
 
   std::unique_ptr<Filter> create_filter() const override {
-    return std::make_unique<WeightedMeanFilter>(input_schema_, get_output_schema(), *weights_,
-                                                band_target_count_);
+    return std::make_unique<WeightedMeanFilter>(input_schema_, get_output_schema(), weights_);
   }
 
   std::optional<StreamMatch> match_output(const Region& output_region, const FilterPlan& other,
@@ -375,13 +312,17 @@ class WeightedMeanPlan final : public MatchablePlan, public CompressedInputPlan 
                                           const StreamMatch& input_match) const override {
     const auto* plan = dynamic_cast<const WeightedMeanPlan*>(&other);
     return plan == nullptr ? std::nullopt
-                           : match_target_cells(*weights_, output_region, *plan->weights_,
+                           : match_target_cells(weights_, output_region, plan->weights_,
                                                 other_region, input_match);
   }
 
+  bool accepts_compressed_rows() const override {
+    return weights_.row_coverages.empty() && reads_rows_in_order(weights_.mapping.lat);
+  }
+
   std::vector<ByteSpan> list_shared_tables() const override {
-    return {std::as_bytes(weights_->mapping.lat.get_all_taps()),
-            std::as_bytes(weights_->mapping.lon.get_all_taps())};
+    return {std::as_bytes(weights_.mapping.lat.get_all_taps()),
+            std::as_bytes(weights_.mapping.lon.get_all_taps())};
   }
 
   double get_nanoseconds_per_input_cell() const override {
@@ -391,9 +332,8 @@ class WeightedMeanPlan final : public MatchablePlan, public CompressedInputPlan 
 
  private:
   const Schema& input_schema_;
-  std::shared_ptr<const RegridWeights> weights_;
+  RegridWeights weights_;
   double output_cells_per_input_cell_;
-  std::int64_t band_target_count_;
 };
 
 double count_horizontal_cells(const Schema& schema) {
@@ -408,8 +348,7 @@ std::unique_ptr<FilterPlan> create_weighted_mean_plan(const Schema& input_schema
   weights.mapping.map_schema_boundaries(output_schema);
   const double size_ratio = count_horizontal_cells(output_schema) / source_cell_count;
   return std::make_unique<WeightedMeanPlan>(input_schema, std::move(output_schema),
-                                            std::make_shared<RegridWeights>(std::move(weights)),
-                                            size_ratio);
+                                            std::move(weights), size_ratio);
 }
 
 }  // namespace nearcut

@@ -11,9 +11,12 @@ template <typename Kernels, typename T>
 class DifferenceReader {
  public:
   using R = Residual<T>;
-  /// The most rows of one read_rows().
-  static constexpr std::size_t kMaxRowCount =
-      ResidualReader<Kernels, R>::kMaxReadCount / kStripWidth;
+  /// The most rows of one read_rows(). Their residuals stay in the L1 cache.
+  static constexpr std::size_t kMaxRowCount = 8192 / sizeof(R) / kStripWidth;
+
+  [[nodiscard]] static constexpr std::size_t get_storage_count(std::size_t row_count) {
+    return ResidualReader<Kernels, R>::get_storage_count(row_count * kStripWidth);
+  }
 
   /// Writes the valid cells of the strips up to the end of `window` to `validity`, which must stay
   /// unchanged while rows are read. For a lower frame, `upper_validity` is that of the upper one.
@@ -60,30 +63,39 @@ class DifferenceReader {
   }
 
   /// Returns the next `row_count` rows of the strip, which are valid until the next call. Their
-  /// residuals are null if the frame is malformed.
-  [[nodiscard]] DifferenceRows<T> read_rows(std::size_t row_count) {
+  /// residuals are null if the frame is malformed. Unless it is null, `storage` has
+  /// get_storage_count() elements, and holds the residuals.
+  [[nodiscard]] DifferenceRows<T> read_rows(std::size_t row_count, R* storage = nullptr) {
     const Word* const presence = presence_ + word_index_;
     const Word* const validity = validity_ + word_index_;
     const std::size_t count = Kernels::count_set_bits(presence, row_count * sizeof(Word));
-    const R* const residuals = read_residuals(count);
+    const R* const residuals = read_residuals(count, storage != nullptr ? storage : residuals_);
     word_index_ += row_count;
     residual_index_ += count;
     return {presence, validity, row_count, residuals, predictions_, fill_};
   }
 
+  /// Returns true if a valid cell may have no residual.
+  [[nodiscard]] bool omits_zeros() const { return header_.has_flag(kOmitsZeros); }
+
+  /// Returns the number of residuals before the next row.
+  [[nodiscard]] std::size_t get_residual_index() const { return residual_index_; }
+
  private:
-  [[nodiscard]] R* read_residuals(std::size_t count) {
+  [[nodiscard]] R* read_residuals(std::size_t count, R* storage) {
     const bool omits_repeats = header_.has_flag(kOmitsRepeats);
     const std::size_t first_stored =
         omits_repeats ? sparse_reader_.count_stored(residual_index_) : residual_index_;
     const std::size_t stored_count =
         omits_repeats ? sparse_reader_.count_stored(residual_index_ + count) - first_stored : count;
-    R* residuals = reader_.read_residuals(first_stored, stored_count);
+    R* residuals = reader_.read_residuals(first_stored, stored_count,
+                                          omits_repeats ? stored_residuals_ : storage);
     if (residuals == nullptr) {
       return nullptr;
     }
     if (omits_repeats) {
-      residuals = sparse_reader_.insert_zeros({residuals, stored_count}, residual_index_, count);
+      sparse_reader_.insert_zeros({residuals, stored_count}, residual_index_, {storage, count});
+      residuals = storage;
     }
     if (header_.has_flag(kIsSecondOrder) && count > 0) {
       Kernels::accumulate_residuals(residuals, count, last_difference_);
@@ -109,8 +121,11 @@ class DifferenceReader {
   R last_difference_ = 0;
   alignas(64) R predictions_[kStripWidth];
   ResidualReader<Kernels, R> reader_;
+  alignas(64) R
+      residuals_[ResidualReader<Kernels, R>::get_storage_count(kMaxRowCount * kStripWidth)];
   Bitmap changes_;
   SparseResidualReader<Kernels, R> sparse_reader_;
+  alignas(64) R stored_residuals_[sizeof(residuals_) / sizeof(R)];
 };
 
 }  // namespace nearcut::strips

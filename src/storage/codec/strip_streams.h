@@ -109,8 +109,9 @@ template <typename Kernels, typename T>
 template <typename Kernels, typename R>
 class ResidualReader {
  public:
-  /// The most residuals of one read_residuals(). They stay in the L1 cache.
-  static constexpr std::size_t kMaxReadCount = 8192 / sizeof(R);
+  [[nodiscard]] static constexpr std::size_t get_storage_count(std::size_t residual_count) {
+    return residual_count + 2 * kGroupSize + kKernelPaddingBytes / sizeof(R);
+  }
 
   [[nodiscard]] bool open_groups(BinaryDecoder& body) {
     group_count_ = body.read_number<std::uint16_t>();
@@ -124,10 +125,10 @@ class ResidualReader {
   }
 
   /// Returns `count` residuals from `first_index` on, which the caller may change, or nullptr if
-  /// the frame has fewer.
-  [[nodiscard]] R* read_residuals(std::size_t first_index, std::size_t count) {
+  /// the frame has fewer. They lie in `storage`, which has get_storage_count(count) elements.
+  [[nodiscard]] R* read_residuals(std::size_t first_index, std::size_t count, R* storage) {
     if (count == 0) {
-      return residuals_;
+      return storage;
     }
     const std::size_t first_group = first_index / kGroupSize;
     const std::size_t end_group = divide_rounding_up(first_index + count, kGroupSize);
@@ -138,7 +139,7 @@ class ResidualReader {
     const std::uint8_t* packed = first_group < group_index_
                                      ? packed_ - count_group_bytes(first_group, first_group + 1)
                                      : packed_ + count_group_bytes(group_index_, first_group);
-    R* residuals = residuals_;
+    R* residuals = storage;
     for (const std::uint8_t descriptor :
          std::span(descriptors_ + first_group, descriptors_ + end_group)) {
       packed = decode_group(packed, descriptor, residuals);
@@ -146,7 +147,7 @@ class ResidualReader {
     }
     packed_ = packed;
     group_index_ = end_group;
-    return residuals_ + first_index % kGroupSize;
+    return storage + first_index % kGroupSize;
   }
 
  private:
@@ -191,7 +192,6 @@ class ResidualReader {
   /// The bytes of the group `group_index_`.
   const std::uint8_t* packed_ = nullptr;
   std::size_t group_index_ = 0;
-  alignas(64) R residuals_[kMaxReadCount + 2 * kGroupSize + kKernelPaddingBytes / sizeof(R)];
 };
 
 /// Restores the zeros that a frame with kOmitsRepeats leaves out of its residuals.
@@ -209,26 +209,22 @@ class SparseResidualReader {
            std::popcount(is_stored_.words[index / 32] & ((Word{1} << index % 32) - 1));
   }
 
-  /// Returns `count` residuals from `first_index` on, of which `stored` are not omitted.
-  [[nodiscard]] R* insert_zeros(std::span<const R> stored, std::size_t first_index,
-                                std::size_t count) {
-    std::fill_n(residuals_, count, 0);
+  /// Writes the `residuals` from `first_index` on, of which `stored` are not omitted.
+  void insert_zeros(std::span<const R> stored, std::size_t first_index, std::span<R> residuals) {
+    std::ranges::fill(residuals, 0);
     std::size_t word_index = first_index / 32;
     Word bits = is_stored_.words[word_index] & ~Word{0} << first_index % 32;
     for (const R residual : stored) {
       while (bits == 0) {
         bits = is_stored_.words[++word_index];
       }
-      residuals_[32 * word_index + std::countr_zero(bits) - first_index] = residual;
+      residuals[32 * word_index + std::countr_zero(bits) - first_index] = residual;
       bits &= bits - 1;
     }
-    return residuals_;
   }
 
  private:
   Bitmap is_stored_;
-  alignas(64) R
-      residuals_[ResidualReader<Kernels, R>::kMaxReadCount + kKernelPaddingBytes / sizeof(R)];
 };
 
 }  // namespace nearcut::strips

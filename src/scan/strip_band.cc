@@ -1,0 +1,294 @@
+#include "scan/strip_band.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "scan/strip_sums.h"
+#include "storage/codec/difference_reader.h"
+#include "storage/codec/strip_dispatch.h"
+
+#ifdef __x86_64__
+#include "scan/strip_sums_avx512.h"
+#endif
+
+namespace nearcut::strips {
+namespace {
+
+using Cell = std::uint16_t;
+
+/// A strip has at most this many elements of StripBand::cells.
+constexpr std::size_t get_max_strip_cells(std::size_t row_count) {
+  return DifferenceReader<PortableKernels, Cell>::get_storage_count(row_count);
+}
+
+/// Bitmaps are processed in whole vectors of this many words.
+constexpr std::size_t kVectorWordCount = 16;
+
+/// Appends the strips of one chunk to a band.
+template <typename Kernels>
+class ChunkLoader {
+ public:
+  ChunkLoader(const BandChunk& input, StripBand& band) : input_(input), band_(band) {}
+
+  [[nodiscard]] bool add_chunk() {
+    if (input_.frames != nullptr) {
+      return std::ranges::all_of(input_.frames->get_panels(),
+                                 [&](const Panel& panel) { return add_panel(panel); });
+    }
+    if (input_.chunk.form == ChunkForm::constant) {
+      add_constant(load_unaligned<Cell>(input_.chunk.bytes.data()), input_.window.columns);
+    } else {
+      add_values(input_.chunk.bytes.data(), input_.window.columns.size(), input_.window.columns,
+                 /*members=*/nullptr);
+    }
+    return true;
+  }
+
+ private:
+  using Reader = DifferenceReader<Kernels, Cell>;
+  static_assert(Reader::kMaxRowCount >= kMaxBandRowCount);
+
+  [[nodiscard]] double to_number(std::uint64_t bits) const {
+    return (static_cast<Cell>(bits) ^ band_.bias) - band_.bias;
+  }
+
+  /// Returns true if the cells outside the bitmaps of the frames need not be added.
+  [[nodiscard]] bool is_fill_dropped(std::uint64_t fill) const {
+    return input_.chunk.scope != ChunkScope::complete ||
+           input_.packing.is_missing_value(to_number(fill));
+  }
+
+  /// Returns true if the bitmap of `frame` holds exactly its cells that are to be added.
+  [[nodiscard]] bool has_exact_bitmap(ByteSpan frame) const {
+    BinaryDecoder body(frame);
+    const auto header = body.read_number<FrameHeader>();
+    const auto [minimum, maximum] = body.read_number<Extremes<Cell>>();
+    return header.kind == FrameKind::differences &&
+           input_.packing.is_range_valid(to_number(minimum), to_number(maximum)) &&
+           (!header.has_flag(kHasFill) || is_fill_dropped(body.read_number<Cell>()));
+  }
+
+  /// Returns the columns of `strip` that are among `columns`.
+  [[nodiscard]] static Word get_column_bits(std::size_t strip, IndexRange columns) {
+    const auto get_bits_before = [&](std::int64_t column) {
+      const std::int64_t count = column - static_cast<std::int64_t>(strip * kStripWidth);
+      return static_cast<Word>((std::uint64_t{1} << std::clamp<std::int64_t>(count, 0, 32)) - 1);
+    };
+    return get_bits_before(columns.end) & ~get_bits_before(columns.begin);
+  }
+
+  [[nodiscard]] Cell* get_free_cells() const { return &band_.cells[band_.used_cell_count]; }
+
+  /// Appends `strip` of the chunk if a cell of `validity` is in `columns` and passes the masks. The
+  /// caller then writes its rows to get_free_cells(), and calls keep_cells().
+  [[nodiscard]] Strip* append_strip(std::size_t strip, IndexRange columns, const Word* validity) {
+    const std::size_t index = band_.strip_count;
+    const Word column_bits = get_column_bits(strip, columns);
+    const Word* const selection =
+        input_.selection != nullptr ? input_.selection + strip * band_.row_count : validity;
+    Word* const words = &band_.validity_words[index * band_.word_stride];
+    Word* const occupied = &band_.occupied_strips[index / kStripsPerWord * band_.word_stride];
+    const Word strip_bit = Word{1} << index % kStripsPerWord;
+    const auto end_row = static_cast<std::int32_t>(input_.window.rows.end);
+    const auto word_count = static_cast<std::int32_t>(round_up(end_row, kVectorWordCount));
+    Word any_row = 0;
+#pragma omp simd reduction(| : any_row)
+    for (std::int32_t row = 0; row < word_count; ++row) {
+      const Word word = validity[row] & selection[row] & column_bits & -Word{row < end_row};
+      words[row] = word;
+      any_row |= word;
+      occupied[row] = (occupied[row] & (strip_bit - 1)) | (strip_bit & -Word{word != 0});
+    }
+    if (any_row == 0) {
+      return nullptr;
+    }
+    ++band_.strip_count;
+    return &(band_.strips[index] = {input_.column + static_cast<std::int64_t>(strip * kStripWidth),
+                                    words, get_free_cells(), nullptr});
+  }
+
+  void keep_cells(std::size_t count) { band_.used_cell_count += round_up(count, kStripWidth); }
+
+  [[nodiscard]] bool add_panel(const Panel& panel) {
+    const IndexRange columns = intersect_ranges(panel.columns, input_.window.columns);
+    if (columns.empty()) {
+      return true;
+    }
+    if (panel.upper.empty() && panel.lower.empty()) {
+      if (input_.chunk.scope == ChunkScope::complete) {
+        add_constant(static_cast<Cell>(input_.frames->background), columns);
+      }
+      return true;
+    }
+    if ((panel.upper.empty() || has_exact_bitmap(panel.upper)) &&
+        (panel.lower.empty() || has_exact_bitmap(panel.lower))) {
+      return add_frames(panel, columns);
+    }
+    auto* const bytes = reinterpret_cast<std::byte*>(input_.scratch);
+    if (!decode_frames(*input_.frames, {input_.window.rows, columns}, bytes, columns.size(),
+                       validity_[0].words)) {
+      return false;
+    }
+    add_values(bytes, columns.size(), columns,
+               input_.chunk.scope != ChunkScope::complete && panel.lower.empty()
+                   ? validity_[0].words
+                   : nullptr);
+    return true;
+  }
+
+  [[nodiscard]] bool add_frames(const Panel& panel, IndexRange columns) {
+    const Window window{{0, input_.window.rows.end}, shift_range(columns, -panel.columns.begin)};
+    const bool has_layers = !panel.upper.empty() && !panel.lower.empty();
+    Reader readers[2];
+    if (!readers[0].open_frame(panel.upper.empty() ? panel.lower : panel.upper, window,
+                               validity_[0].words) ||
+        (has_layers &&
+         !readers[1].open_frame(panel.lower, window, validity_[1].words, validity_[0].words))) {
+      return false;
+    }
+    for (std::size_t index = window.get_first_strip(); index < window.get_end_strip(); ++index) {
+      const std::size_t strip = panel.columns.begin / kStripWidth + index;
+      const Word* validity = validity_[0].words + index * band_.row_count;
+      if (has_layers) {
+        const Word* const lower = validity_[1].words + index * band_.row_count;
+#pragma omp simd
+        for (std::int64_t row = 0; row < round_up(window.rows.end, kVectorWordCount); ++row) {
+          words_[row] = validity[row] | lower[row];
+        }
+        validity = words_;
+      }
+      // Only the AVX-512 kernel decodes while it adds, and it needs a residual for each added cell.
+      const bool may_keep_residuals =
+          kDecodesWhileSumming<Kernels> && !has_layers && input_.selection == nullptr &&
+          get_column_bits(strip, columns) == get_column_bits(strip, panel.columns);
+      if (Strip* const added = append_strip(strip, columns, validity);
+          added != nullptr &&
+          !read_strip({readers, has_layers ? 2U : 1U}, index, may_keep_residuals, *added)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Fills `strip`, which is strip `index` of the frames.
+  [[nodiscard]] bool read_strip(std::span<Reader> readers, std::size_t index,
+                                bool may_keep_residuals, Strip& strip) {
+    const std::size_t row_count = input_.window.rows.end;
+    Cell* const cells = get_free_cells();
+    for (Reader& reader : readers) {
+      reader.start_strip(index);
+      const std::size_t first_residual = reader.get_residual_index();
+      const bool keeps_residuals = may_keep_residuals && !reader.omits_zeros();
+      const DifferenceRows<Cell> rows =
+          reader.read_rows(row_count, keeps_residuals ? cells : nullptr);
+      if (rows.residuals == nullptr) {
+        return false;
+      }
+      if (keeps_residuals) {
+        strip.cells = rows.residuals;
+        strip.last_row = &band_.last_rows[(band_.strip_count - 1) * kStripWidth];
+        std::fill_n(strip.last_row, kStripWidth, *rows.predictions ^ band_.bias);
+        keep_cells(rows.residuals - cells + reader.get_residual_index() - first_residual);
+        return true;
+      }
+      Kernels::template write_rows<Missing::kept>(rows, cells, kStripWidth);
+    }
+    keep_cells(row_count * kStripWidth);
+    return true;
+  }
+
+  void add_constant(Cell value, IndexRange columns) {
+    if (!input_.packing.is_missing_value(to_number(value))) {
+      std::fill_n(input_.scratch, columns.size(), value);
+      add_values(reinterpret_cast<const std::byte*>(input_.scratch), /*row_stride=*/0, columns,
+                 /*members=*/nullptr);
+    }
+  }
+
+  /// Tests each value. `bytes` holds `columns` of the requested rows. Unless it is null, `members`
+  /// is a bitmap of the chunk that holds all cells to be added.
+  void add_values(const std::byte* bytes, std::size_t row_stride, IndexRange columns,
+                  const Word* members) {
+    const Window window{input_.window.rows, columns};
+    for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
+      const auto first_column = static_cast<std::int64_t>(strip * kStripWidth);
+      const IndexRange copied = intersect_ranges(columns, {first_column, first_column + 32});
+      Cell* const cells = get_free_cells();
+      std::fill_n(words_, window.rows.begin, 0);
+      for (std::int64_t row = window.rows.begin; row < window.rows.end; ++row) {
+        words_[row] = members != nullptr ? members[strip * band_.row_count + row] : ~Word{0};
+        const std::size_t offset =
+            (row - window.rows.begin) * row_stride + copied.begin - columns.begin;
+        std::memcpy(cells + row * kStripWidth + (copied.begin - first_column),
+                    bytes + offset * sizeof(Cell), copied.size() * sizeof(Cell));
+      }
+      drop_values(cells, -HUGE_VAL, std::ceil(input_.packing.valid_min) - 1);
+      drop_values(cells, std::floor(input_.packing.valid_max) + 1, HUGE_VAL);
+      for (const double value : input_.packing.missing_values) {
+        drop_values(cells, value, value);
+      }
+      if (append_strip(strip, columns, words_) != nullptr) {
+        keep_cells(window.rows.end * kStripWidth);
+      }
+    }
+  }
+
+  /// Clears the bits of `words_` whose `cells` lie between the bounds.
+  void drop_values(const Cell* cells, double inclusive_min, double inclusive_max) {
+    const double first = std::max(std::ceil(inclusive_min), to_number(band_.bias));
+    const double last = std::min(std::floor(inclusive_max), to_number(~band_.bias));
+    if (first <= last) {
+      const CyclicRange range{static_cast<Cell>(static_cast<int>(first)),
+                              static_cast<Cell>(last - first)};
+      for (std::int64_t row = input_.window.rows.begin; row < input_.window.rows.end; ++row) {
+        words_[row] &= ~find_cells_in_range(Kernels(), cells + row * kStripWidth, range);
+      }
+    }
+  }
+
+  const BandChunk& input_;
+  StripBand& band_;
+  /// The bitmap of one strip, and those of the frames of a panel.
+  alignas(64) Word words_[kMaxBandRowCount];
+  Bitmap validity_[2];
+};
+
+}  // namespace
+
+StripBand::StripBand(DataType type, std::size_t chunk_row_count, std::size_t max_strip_count,
+                     Arena& arena)
+    : bias(type == DataType::int16 ? 0x8000 : 0),
+      row_count(chunk_row_count),
+      word_stride(round_up(row_count, kVectorWordCount)),
+      strips(arena.allocate_array<Strip>(max_strip_count)),
+      validity_words(arena.allocate_array<Word>(max_strip_count * word_stride)),
+      occupied_strips(arena.allocate_array<Word>(
+          divide_rounding_up(max_strip_count, kStripsPerWord) * word_stride)),
+      last_rows(arena.allocate_array<Cell>(max_strip_count * kStripWidth)),
+      cells(arena.allocate_array<Cell>(max_strip_count * get_max_strip_cells(row_count))) {}
+
+bool StripBand::add_chunk(const BandChunk& chunk) {
+  return strip_count + chunk.window.get_strip_count() <= strips.size() &&
+         call_with_kernels([&]<typename Kernels>(Kernels) {
+           return ChunkLoader<Kernels>(chunk, *this).add_chunk();
+         });
+}
+
+void StripBand::accumulate_rows(std::size_t first_row, std::span<const Tap> taps,
+                                const RowSums& sums, bool is_continued) {
+  const BandRows rows{*this,
+                      first_row,
+                      taps,
+                      sums.values,
+                      sums.weights,
+                      sums.occupied_groups,
+                      static_cast<Cell>(sums.stored_zero ^ bias),
+                      is_continued};
+  call_with_kernels([&](auto kernels) {
+    sum_rows(kernels, rows);
+    return true;
+  });
+  decoded_row_count = first_row + taps.size();
+}
+
+}  // namespace nearcut::strips

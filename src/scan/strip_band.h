@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "filters/regrid/row_sums.h"
+#include "grid/dataset.h"
+#include "memory/arena.h"
+#include "storage/codec/chunk_frames.h"
+#include "stream/encoded_chunk.h"
+
+namespace nearcut::strips {
+
+inline constexpr std::int64_t kMaxBandRowCount = 128;
+/// The stack memory that StripBand::add_chunk() touches at most.
+inline constexpr std::size_t kBandStackBytes = 96 * kKibibyte;
+
+/// A strip of a chunk that has a valid cell.
+struct Strip {
+  /// The index in RowSums of the first column, which may be negative.
+  std::int64_t column;
+  /// The valid cells of each row of the chunk.
+  const Word* validity;
+  /// With `last_row`, the residuals of the valid cells that follow it. Otherwise all rows.
+  const std::uint16_t* cells;
+  /// Null, or the last valid value of each column in the rows that are decoded.
+  std::uint16_t* last_row;
+};
+
+/// One chunk of a variable of int16 or uint16.
+struct BandChunk {
+  const EncodedChunk& chunk;
+  /// The parsed bytes of a compressed chunk.
+  const ChunkFrames* frames;
+  const Packing& packing;
+  /// The requested cells. All chunks of a band have the same rows.
+  Window window;
+  /// The index in RowSums of the chunk's first column, which may be negative.
+  std::int64_t column;
+  /// The cells that pass the masks, in strip order, or null if all do.
+  const Word* selection;
+  /// Has room for the chunk with whole strips.
+  std::uint16_t* scratch;
+};
+
+/// The valid cells of one variable in a row of chunks. A view of memory from an arena.
+struct StripBand {
+  /// The band can hold `max_strip_count` strips.
+  StripBand(DataType type, std::size_t chunk_row_count, std::size_t max_strip_count, Arena& arena);
+
+  /// Chunks are added from left to right. Returns false for a malformed frame.
+  [[nodiscard]] bool add_chunk(const BandChunk& chunk);
+
+  /// Implements CompressedRows::accumulate_rows(). The first tap reads row `first_row` of the
+  /// chunks.
+  void accumulate_rows(std::size_t first_row, std::span<const Tap> taps, const RowSums& sums,
+                       bool is_continued);
+
+  /// An exclusive or with this maps stored values to unsigned ones of the same order.
+  std::uint16_t bias;
+  std::size_t row_count;
+  /// The distance between the bitmaps of strips, and between those of `occupied_strips`.
+  std::size_t word_stride;
+  std::span<Strip> strips;
+  std::size_t strip_count = 0;
+  std::span<Word> validity_words;
+  /// For each 32 strips and each row, the strips that have a valid cell in it.
+  std::span<Word> occupied_strips;
+  std::span<std::uint16_t> last_rows;
+  std::span<std::uint16_t> cells;
+  std::size_t used_cell_count = 0;
+  /// The rows that the strips with residuals have decoded.
+  std::size_t decoded_row_count = 0;
+};
+
+}  // namespace nearcut::strips
