@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/base64.h"
+#include "etcd/member_admission.h"
 #include "etcd/read_comparison.h"
 
 namespace nearcut {
@@ -15,11 +16,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
-/// A member that does not answer a first try within these times is skipped. They double with
-/// each round over the members.
-constexpr milliseconds kReadTryTimeout{350};
-constexpr milliseconds kWriteTryTimeout{1500};
-constexpr milliseconds kRoundDelay{50};
+/// Applies to a try at the end of a call's timeout.
+constexpr milliseconds kMinTryTimeout{50};
 /// Bounds the memory of the TLS connections.
 constexpr int kMaxRunningTryCount = 8;
 /// Longer than the interval of the members' progress notifications.
@@ -167,9 +165,10 @@ EtcdClient::EtcdClient(EtcdOptions options)
       http_client_(options_.tls, options_.source_host),
       endpoint_index_(std::random_device()() % options_.endpoints.size()) {}
 
-Result<std::optional<KeyValue>> EtcdClient::get_key(std::string_view key) {
+Result<std::optional<KeyValue>> EtcdClient::get_key(std::string_view key,
+                                                    std::optional<milliseconds> timeout) {
   NEARCUT_ASSIGN_OR_RETURN(RangeResult range,
-                           call_method("kv/range", select_key(key)).and_then(parse_range));
+                           call_method("kv/range", select_key(key), timeout).and_then(parse_range));
   return range.entries.empty() ? std::nullopt : std::optional(std::move(range.entries.front()));
 }
 
@@ -185,12 +184,19 @@ Result<RangeResult> EtcdClient::get_prefix(std::string_view prefix, const RangeO
   NEARCUT_ASSIGN_OR_RETURN(RangeResult result, parse_range(response));
   result.revision = options.revision != 0 ? options.revision : result.revision;
   request["revision"] = std::to_string(result.revision);
+  const auto pass_page = [&] {
+    if (options.on_page) {
+      options.on_page(std::exchange(result.entries, {}));
+    }
+  };
   while (response.value("more", false) && !result.entries.empty()) {
     request["key"] = encode_base64(result.entries.back().key + '\0');
+    pass_page();
     NEARCUT_ASSIGN_OR_RETURN(response, read_page(request, options.timeout));
     NEARCUT_ASSIGN_OR_RETURN(RangeResult page, parse_range(response));
     std::ranges::move(page.entries, std::back_inserter(result.entries));
   }
+  pass_page();
   return result;
 }
 
@@ -324,7 +330,11 @@ Result<Json> EtcdClient::call_method(std::string_view method, const Json& reques
                                      std::optional<milliseconds> timeout) {
   const milliseconds total_timeout = timeout.value_or(options_.timeout);
   const Clock::time_point deadline = Clock::now() + total_timeout;
-  milliseconds try_timeout = method == "kv/range" ? kReadTryTimeout : kWriteTryTimeout;
+  if (forwarder_) {
+    if (std::optional<Result<Json>> response = forwarder_(method, request, total_timeout)) {
+      return *std::move(response);
+    }
+  }
   milliseconds comparison_timeout{};
   const auto call_compared_member = [&](std::size_t index, std::string_view name,
                                         const Json& body) -> Result<Json> {
@@ -339,12 +349,16 @@ Result<Json> EtcdClient::call_method(std::string_view method, const Json& reques
     const Clock::time_point start_time = Clock::now();
     const std::size_t index = endpoint_index_;
     const auto remaining_time = std::chrono::ceil<milliseconds>(deadline - start_time);
+    const milliseconds try_timeout = retry_policy_.get_try_timeout(method == "kv/range");
     Result<Json> response = call_member(options_.endpoints[index], method, request,
-                                        std::clamp(remaining_time, kRoundDelay, try_timeout));
+                                        std::clamp(remaining_time, kMinTryTimeout, try_timeout));
+    const auto service_time = std::chrono::ceil<milliseconds>(Clock::now() - start_time);
+    if (response) {
+      retry_policy_.record_response(service_time);
+    }
     if (response && method == "kv/range") {
       // A large page takes about as long at each member.
-      comparison_timeout =
-          try_timeout + 2 * std::chrono::ceil<milliseconds>(Clock::now() - start_time);
+      comparison_timeout = try_timeout + 2 * service_time;
       std::size_t next_index = index;
       response = comparison.confirm_response(next_index, *std::move(response));
       std::size_t expected_index = index;
@@ -357,17 +371,15 @@ Result<Json> EtcdClient::call_method(std::string_view method, const Json& reques
     if (response || response.error().code != ErrorCode::unavailable) {
       return response;
     }
-    if (response.error().message != kNoSlotMessage) {
-      skip_endpoint(index);
+    if (response.error().message != kNoSlotMessage && skip_endpoint(index)) {
+      retry_policy_.record_failure(/*has_timed_out=*/service_time >= try_timeout);
     }
     if (Clock::now() >= deadline) {
       return make_error(ErrorCode::unavailable, "the catalog (etcd) was unavailable for {} ms: {}",
                         total_timeout.count(), response.error().message);
     }
-    if (try_count % options_.endpoints.size() == 0) {
-      try_timeout = std::min(2 * try_timeout, options_.timeout / 2);
-      std::this_thread::sleep_for(kRoundDelay);
-    }
+    std::this_thread::sleep_until(
+        std::min(Clock::now() + retry_policy_.draw_retry_delay(try_count), deadline));
   }
 }
 
@@ -383,10 +395,22 @@ Result<Json> EtcdClient::call_member(const std::string& endpoint, std::string_vi
     get_timeout_history().record_try(options_.source_host, endpoint,
                                      !response && Clock::now() - start_time >= timeout / 2);
   }
+  if (const std::lock_guard lock(mutex_);
+      response && response->status != 200 &&
+      response->body.find(kMemberWaitingMessage) != std::string::npos) {
+    waiting_endpoints_.insert(endpoint);
+  } else if (!response || response->status != 200 || method != kReportWriteMethod) {
+    waiting_endpoints_.erase(endpoint);
+  }
   if (!response) {
     return make_error(ErrorCode::unavailable, "{}", response.error().message);
   }
   return parse_response(response->status, response->body);
+}
+
+std::set<std::string> EtcdClient::list_waiting_endpoints() {
+  const std::lock_guard lock(mutex_);
+  return waiting_endpoints_;
 }
 
 Result<HttpResponse> EtcdClient::send_within_limit(const HttpRequest& request) {
@@ -404,9 +428,10 @@ Result<HttpResponse> EtcdClient::send_within_limit(const HttpRequest& request) {
   return response;
 }
 
-void EtcdClient::skip_endpoint(std::size_t failed_index) {
-  endpoint_index_.compare_exchange_strong(failed_index,
-                                          (failed_index + 1) % options_.endpoints.size());
+/// Returns false if a concurrent call has skipped the member already.
+bool EtcdClient::skip_endpoint(std::size_t failed_index) {
+  return endpoint_index_.compare_exchange_strong(failed_index,
+                                                 (failed_index + 1) % options_.endpoints.size());
 }
 
 }  // namespace nearcut

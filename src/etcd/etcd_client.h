@@ -7,12 +7,14 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/json.h"
 #include "base/result.h"
+#include "etcd/retry_policy.h"
 #include "net/http_client.h"
 
 namespace nearcut {
@@ -36,6 +38,8 @@ struct RangeOptions {
   std::int64_t revision = 0;
   /// Overrides EtcdOptions::timeout. Applies to each page.
   std::optional<std::chrono::milliseconds> timeout;
+  /// If set, receives each page in place of RangeResult::entries.
+  std::function<void(std::vector<KeyValue>)> on_page;
 };
 
 struct RangeResult {
@@ -99,12 +103,20 @@ struct EtcdOptions {
 /// fail because of its own earlier try: read the keys again to find out.
 class EtcdClient {
  public:
+  /// Makes a call through another node, or returns nothing if this client must make it.
+  using Forwarder = std::function<std::optional<Result<Json>>(
+      std::string_view method, const Json& request, std::chrono::milliseconds timeout)>;
+
   explicit EtcdClient(EtcdOptions options);
+
+  /// Applies to all later calls except call_member() and watch_prefix(). Not thread-safe.
+  void set_forwarder(Forwarder forwarder) { forwarder_ = std::move(forwarder); }
 
   /// Lets `fence` amend or refuse each later transaction. Not thread-safe.
   void set_write_fence(std::function<Status(Transaction&)> fence) { fence_ = std::move(fence); }
 
-  [[nodiscard]] Result<std::optional<KeyValue>> get_key(std::string_view key);
+  [[nodiscard]] Result<std::optional<KeyValue>> get_key(
+      std::string_view key, std::optional<std::chrono::milliseconds> timeout = {});
   /// Reads the keys in pages, all at one revision.
   [[nodiscard]] Result<RangeResult> get_prefix(std::string_view prefix,
                                                const RangeOptions& options = {});
@@ -135,22 +147,28 @@ class EtcdClient {
   [[nodiscard]] Result<Json> call_member(const std::string& endpoint, std::string_view method,
                                          const Json& request, std::chrono::milliseconds timeout);
 
+  /// Returns the client URLs at which a start guard, and not etcd, last answered.
+  [[nodiscard]] std::set<std::string> list_waiting_endpoints();
+
   /// Fails the running calls and all later ones.
   void stop() { is_stopped_ = true; }
 
  private:
   Result<Json> read_page(Json& request, std::optional<std::chrono::milliseconds> timeout);
   Result<HttpResponse> send_within_limit(const HttpRequest& request);
-  void skip_endpoint(std::size_t failed_index);
+  bool skip_endpoint(std::size_t failed_index);
 
   const EtcdOptions options_;
   const HttpClient http_client_;
   std::function<Status(Transaction&)> fence_;
+  Forwarder forwarder_;
+  RetryPolicy retry_policy_{options_.endpoints.size(), options_.timeout / 2};
   std::atomic<std::size_t> endpoint_index_;
   std::atomic<bool> is_stopped_ = false;
   std::mutex mutex_;
   std::condition_variable try_finished_;
   int running_try_count_ = 0;
+  std::set<std::string> waiting_endpoints_;
 };
 
 }  // namespace nearcut

@@ -2,17 +2,20 @@
 
 #include "base/hash.h"
 #include "base/thread.h"
+#include "etcd/backoff.h"
 
 namespace nearcut {
 namespace {
 
 constexpr std::chrono::milliseconds kDeliveryTimeout{1000};
-constexpr std::chrono::milliseconds kRetryDelay{1000};
+constexpr std::chrono::milliseconds kMinRetryDelay{1000};
+constexpr std::chrono::milliseconds kMaxRetryDelay{16'000};
 
 }  // namespace
 
-void EtcdSession::start() {
-  thread_ = std::jthread(std::bind_front(&EtcdSession::watch_key, this));
+void EtcdSession::start(std::function<bool()> is_etcd_reachable) {
+  thread_ =
+      std::jthread(std::bind_front(&EtcdSession::watch_key, this), std::move(is_etcd_reachable));
 }
 
 std::uint64_t EtcdSession::get_id() {
@@ -31,24 +34,32 @@ bool EtcdSession::is_alive(std::uint64_t id) {
   }) && id_ == id;
 }
 
-void EtcdSession::watch_key(const std::stop_token& stop_token) {
+void EtcdSession::watch_key(const std::stop_token& stop_token,
+                            const std::function<bool()>& is_etcd_reachable) {
   set_thread_name("etcd-session");
   std::uint64_t watch_count = 0;
+  Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
   const auto record_events = [&](const std::vector<WatchEvent>& events) {
     const std::lock_guard lock(mutex_);
     id_ = watch_count;
+    backoff.reset_delay();
     if (!events.empty()) {
       delivered_value_ = events.back().entry.value;
       value_delivered_.notify_all();
     }
   };
   do {
+    if (!is_etcd_reachable()) {
+      continue;
+    }
     ++watch_count;
     std::ignore = etcd_.watch_prefix(key_, /*start_revision=*/0, record_events,
                                      [&] { return stop_token.stop_requested(); });
     const std::lock_guard lock(mutex_);
-    id_ = 0;
-  } while (sleep_unless_stopped(stop_token, kRetryDelay));
+    if (std::exchange(id_, 0) == 0) {
+      backoff.increase_delay();
+    }
+  } while (sleep_unless_stopped(stop_token, backoff.draw_delay()));
 }
 
 }  // namespace nearcut

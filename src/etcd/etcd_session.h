@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -18,7 +19,8 @@ class EtcdSession {
   EtcdSession(EtcdClient& etcd, const std::string& node_id)
       : etcd_(etcd), key_("sessions/v1/" + node_id + "/") {}
 
-  void start();
+  /// A session begins only while `is_etcd_reachable`, so that a failed etcd gets no connections.
+  void start(std::function<bool()> is_etcd_reachable);
   void stop() { thread_ = {}; }
 
   /// Returns 0 between sessions.
@@ -28,7 +30,7 @@ class EtcdSession {
   [[nodiscard]] bool is_alive(std::uint64_t id);
 
  private:
-  void watch_key(const std::stop_token& stop_token);
+  void watch_key(const std::stop_token& stop_token, const std::function<bool()>& is_etcd_reachable);
 
   EtcdClient& etcd_;
   const std::string key_;

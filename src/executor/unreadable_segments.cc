@@ -93,13 +93,13 @@ Status PlacementCheck::confirm_failure(std::span<const Source> sources,
                                        std::span<const std::int64_t> segment_ids,
                                        const Error& failure) const {
   // Moves are not acknowledged writes, so the CatalogLease does not rule out an outdated map.
-  if (!catalog_.refresh_quickly(get_placement_key())) {
+  if (!catalog_.refresh_quickly()) {
     return make_error(ErrorCode::unavailable,
                       "this gateway cannot reach etcd, so segments may have moved: {}",
                       failure.message);
   }
   const CatalogCache::Entry entry = catalog_.find_entry(get_placement_key());
-  if (entry == initial_entry_ || !entry || !initial_entry_) {
+  if (!entry || !initial_entry_ || *entry == *initial_entry_) {
     return {};
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto initial_map, parse_placement_map(initial_entry_->value));

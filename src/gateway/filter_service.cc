@@ -108,7 +108,7 @@ Result<Json> FilterService::find_record(const std::string& name,
     NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.confirm_catalog());
   }
   // A gateway may have pinned a version that is committed, but not published yet.
-  if (version && !find_version() && !catalog.refresh_quickly(get_filter_prefix(name))) {
+  if (version && !find_version() && !catalog.refresh_quickly()) {
     return make_error(ErrorCode::unavailable,
                       "node '{}' lacks version {} of filter '{}', and cannot reach etcd",
                       context_.self.id, *version, name);

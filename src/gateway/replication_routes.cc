@@ -79,7 +79,7 @@ std::set<std::size_t> find_single_rack_groups(const PlacementMap& map,
 }
 
 Result<Json> describe_replication(const ReplicationDependencies& node) {
-  if (!node.cache.refresh_quickly(kCatalogPrefix)) {
+  if (!node.cache.refresh_quickly()) {
     return make_error(ErrorCode::unavailable, "the replication state needs etcd");
   }
   const auto snapshot = node.catalog.get_snapshot();

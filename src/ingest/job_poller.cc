@@ -4,9 +4,16 @@
 #include "base/text.h"
 #include "catalog/records/placement_transactions.h"
 #include "replica/data_messages.h"
+#include "replica/failure_confirmation.h"
 
 namespace nearcut {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kMaxRepeatedFailureInterval{60};
+/// If etcd takes longer, it explains the failures of jobs.
+constexpr std::chrono::seconds kMaxCatalogReadTime{1};
 
 /// The combined responses of all storage nodes.
 struct JobSummary {
@@ -68,8 +75,21 @@ Result<CommitProgress> JobPoller::poll_jobs(MessageType type, const PlacementMap
   request.set_commit_id(job_id);
   const std::set<NodeId> replica_nodes = list_replica_nodes(map);
   const std::vector<NodeId> nodes(replica_nodes.begin(), replica_nodes.end());
-  const auto messages =
-      rpc_.call_all_and_wait(nodes, type, request.SerializeAsString(), kWriteRequestTimeout);
+  const std::string header = request.SerializeAsString();
+  auto messages = rpc_.call_all_and_wait(nodes, type, header, kWriteRequestTimeout);
+  std::vector<std::size_t> suspected_indices;
+  std::vector<NodeId> suspected_nodes;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (const auto member = membership_.find_member(nodes[index]);
+        !messages[index] && member && member->is_live) {
+      suspected_indices.push_back(index);
+      suspected_nodes.push_back(nodes[index]);
+    }
+  }
+  auto repeated_messages = call_suspected_nodes(rpc_, suspected_nodes, type, header);
+  for (std::size_t index = 0; index < suspected_indices.size(); ++index) {
+    messages[suspected_indices[index]] = std::move(repeated_messages[index]);
+  }
   JobSummary summary;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (!messages[index]) {
@@ -80,6 +100,8 @@ Result<CommitProgress> JobPoller::poll_jobs(MessageType type, const PlacementMap
                              parse_header<CommitJobResponse>(*messages[index]));
     NEARCUT_RETURN_IF_ERROR(add_response(nodes[index], response, summary));
   }
+  std::erase_if(summary.isolated_nodes,
+                [this](const auto& entry) { return !confirm_isolation(entry.first); });
   NEARCUT_ASSIGN_OR_RETURN(const auto failed_nodes,
                            choose_nodes_to_exclude(summary, map, membership_));
   if (!failed_nodes.empty()) {
@@ -91,6 +113,16 @@ Result<CommitProgress> JobPoller::poll_jobs(MessageType type, const PlacementMap
     }));
   }
   return summary.progress;
+}
+
+bool JobPoller::confirm_isolation(const NodeId& id) const {
+  const Clock::time_point now = Clock::now();
+  std::unique_lock lock(failures_->mutex);
+  const auto [position, is_first] = failures_->times.try_emplace(id, now);
+  const bool is_repeated =
+      !is_first && now - std::exchange(position->second, now) <= kMaxRepeatedFailureInterval;
+  lock.unlock();
+  return is_repeated && catalog_.read_snapshot() && Clock::now() - now <= kMaxCatalogReadTime;
 }
 
 }  // namespace nearcut

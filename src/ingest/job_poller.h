@@ -1,5 +1,9 @@
 #pragma once
 
+#include <chrono>
+#include <map>
+#include <memory>
+#include <mutex>
 #include <string>
 
 #include "catalog/records/data_catalog.h"
@@ -8,7 +12,7 @@
 
 namespace nearcut {
 
-/// A gateway's side of AttemptJobs. Thread-safe and without state.
+/// A gateway's side of AttemptJobs. Thread-safe; copies share their state.
 class JobPoller {
  public:
   JobPoller(DataCatalog& catalog, const Membership& membership, Rpc& rpc)
@@ -22,9 +26,19 @@ class JobPoller {
                                                  const std::string& job_id) const;
 
  private:
+  struct JobFailures {
+    std::mutex mutex;
+    /// When each node last reported that it could not reach etcd or a peer.
+    std::map<NodeId, std::chrono::steady_clock::time_point> times;
+  };
+
+  /// Returns whether the job of node `id` has also failed shortly before, while etcd is not slow.
+  [[nodiscard]] bool confirm_isolation(const NodeId& id) const;
+
   DataCatalog& catalog_;
   const Membership& membership_;
   Rpc& rpc_;
+  std::shared_ptr<JobFailures> failures_ = std::make_shared<JobFailures>();
 };
 
 }  // namespace nearcut

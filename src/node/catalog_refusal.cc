@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/records/data_catalog.h"
+#include "catalog/relay/relay_client.h"
 #include "catalog/replication/catalog_files.h"
 #include "catalog/replication/catalog_summary.h"
 #include "disk/disk_file.h"
@@ -37,11 +38,10 @@ Result<bool> was_etcd_emptied(EtcdClient& etcd, const std::string& identity) {
 
 }  // namespace
 
-RefusalAnnouncer::RefusalAnnouncer(EtcdOptions etcd_options, const CatalogCache& catalog,
-                                   const NodeRecord& record, std::function<void()> on_false_catalog)
-    : etcd_(std::move(etcd_options)),
-      catalog_(catalog),
-      record_(record),
+RefusalAnnouncer::RefusalAnnouncer(const NodeContext& context,
+                                   std::function<void()> on_false_catalog)
+    : etcd_(make_etcd_options(context.config)),
+      context_(context),
       on_false_catalog_(std::move(on_false_catalog)) {
   task_.start("catalog-refusal", kInterval, [this](const std::stop_token&) -> Status {
     if (const Status conflict = catalog_.check_conflict(); !conflict) {
@@ -59,10 +59,9 @@ Status RefusalAnnouncer::announce_refusal(const Error& conflict) {
   // A restore deletes the key, so renewing one lease would not suffice.
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
   Transaction transaction{
-      .puts = {
-          {std::string(kRefusingNodePrefix) + record_.id, format_json(status), lease_id},
-          {std::string(kRefusedSummaryPrefix) + record_.id,
-           serialize_catalog_snapshot(summarize_catalog(catalog_.copy_snapshot())), lease_id}}};
+      .puts = {{std::string(kRefusingNodePrefix) + record_.id, format_json(status), lease_id},
+               {std::string(kRefusedSummaryPrefix) + record_.id,
+                serialize_catalog_snapshot(summarize_catalog(catalog_.get_state())), lease_id}}};
   const std::string identity = catalog_.get_label().identity;
   NEARCUT_ASSIGN_OR_RETURN(const bool was_emptied, was_etcd_emptied(etcd_, identity));
   if (was_emptied && has_data(catalog_)) {
@@ -73,6 +72,10 @@ Status RefusalAnnouncer::announce_refusal(const Error& conflict) {
 }
 
 void RefusalAnnouncer::detect_false_catalog() {
+  // A relay that finds a false catalog exits, which ends the following.
+  if (context_.relay != nullptr && context_.relay->is_following()) {
+    return;
+  }
   if (!has_data(catalog_) && catalog_.is_synchronized() && is_catalog_lost(etcd_).value_or(false)) {
     on_false_catalog_();
   }

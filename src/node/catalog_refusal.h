@@ -9,6 +9,7 @@
 #include "base/periodic_task.h"
 #include "catalog/records/membership.h"
 #include "disk/disk_set.h"
+#include "service/context.h"
 
 namespace nearcut {
 
@@ -18,8 +19,7 @@ class RefusalAnnouncer {
  public:
   /// Calls `on_false_catalog` if this node has created or joined a new catalog without data, while
   /// another node knows the one that etcd has lost.
-  RefusalAnnouncer(EtcdOptions etcd_options, const CatalogCache& catalog, const NodeRecord& record,
-                   std::function<void()> on_false_catalog);
+  RefusalAnnouncer(const NodeContext& context, std::function<void()> on_false_catalog);
   ~RefusalAnnouncer() { etcd_.stop(); }
 
  private:
@@ -28,8 +28,9 @@ class RefusalAnnouncer {
 
   /// The node's main client writes nothing to a refused etcd.
   EtcdClient etcd_;
-  const CatalogCache& catalog_;
-  const NodeRecord& record_;
+  const NodeContext& context_;
+  const CatalogCache& catalog_ = context_.catalog;
+  const NodeRecord& record_ = context_.self;
   const std::function<void()> on_false_catalog_;
   PeriodicTask task_;
 };

@@ -7,6 +7,8 @@
 #include <set>
 
 #include "base/thread.h"
+#include "catalog/relay/relay_client.h"
+#include "etcd/backoff.h"
 #include "etcd/etcd_members.h"
 #include "etcd/member_admission.h"
 
@@ -16,6 +18,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kReportInterval{1000};
+/// Limits the repeated reports of all nodes to 100 per second and member.
+constexpr milliseconds kReportIntervalPerNode{10};
 constexpr milliseconds kReportTimeout{1000};
 /// The interval grows with the cluster, which bounds the load of all gateways on etcd.
 constexpr milliseconds kMinProbeInterval{5000};
@@ -60,16 +64,22 @@ EtcdMonitor::EtcdMonitor(NodeContext& context) : context_(context) {
 
 void EtcdMonitor::start() {
   if (context_.config.role == NodeRole::storage) {
-    task_.start("etcd-report", kReportInterval, [this](const std::stop_token&) {
-      report_last_write();
+    task_.start("etcd-report", kReportInterval, [this](const std::stop_token& stop_token) {
+      if (report_last_write()) {
+        sleep_unless_stopped(stop_token, kReportIntervalPerNode * count_members());
+      }
       return Status();
     });
     return;
   }
   task_.start("etcd-monitor", kMinProbeInterval, [this](const std::stop_token& stop_token) {
+    // Followers are many, and may all have started at once.
+    if (context_.relay != nullptr && !std::exchange(has_probed_, true)) {
+      sleep_unless_stopped(stop_token, kMinProbeInterval);
+      sleep_unless_stopped(stop_token, draw_jitter(kProbeIntervalPerNode * count_members()));
+    }
     std::ignore = describe_members();
-    sleep_unless_stopped(stop_token,
-                         kProbeIntervalPerNode * std::ssize(*context_.membership.get_members()));
+    sleep_unless_stopped(stop_token, kProbeIntervalPerNode * count_members());
     return Status();
   });
 }
@@ -85,9 +95,17 @@ Json EtcdMonitor::describe_members() {
   return members;
 }
 
-void EtcdMonitor::report_last_write() {
-  if (context_.catalog.is_synchronized()) {
-    return;
+std::int64_t EtcdMonitor::count_members() const {
+  return std::ssize(*context_.membership.get_members());
+}
+
+bool EtcdMonitor::report_last_write() {
+  const std::set<std::string> waiting_endpoints =
+      context_.relay != nullptr && context_.relay->is_following()
+          ? context_.relay->list_waiting_endpoints()
+          : context_.etcd.list_waiting_endpoints();
+  if (context_.catalog.is_synchronized() || waiting_endpoints.empty()) {
+    return false;
   }
   const CatalogLabel label = context_.catalog.get_label();
   const Json report = {
@@ -96,10 +114,10 @@ void EtcdMonitor::report_last_write() {
       {"revision", label.revision},
       {"storage_node_count",
        std::ranges::count(*context_.membership.get_members(), NodeRole::storage, &Member::role)}};
-  for (const std::string& endpoint : context_.config.etcd_endpoints) {
-    // Only a member that waits knows this method.
+  for (const std::string& endpoint : waiting_endpoints) {
     std::ignore = context_.etcd.call_member(endpoint, kReportWriteMethod, report, kReportTimeout);
   }
+  return true;
 }
 
 std::optional<std::string> find_certificate_problem(const Json& node) {

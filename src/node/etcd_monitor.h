@@ -23,9 +23,13 @@ class EtcdMonitor {
   [[nodiscard]] Json describe_members();
 
  private:
-  void report_last_write();
+  [[nodiscard]] std::int64_t count_members() const;
+  /// Returns whether a member waits.
+  bool report_last_write();
 
   NodeContext& context_;
+  /// Belongs to the thread of `task_`.
+  bool has_probed_ = false;
   std::mutex mutex_;
   /// The gauges from the last probe, by endpoint and name.
   std::map<std::string, std::map<std::string, double>> gauges_;

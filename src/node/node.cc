@@ -3,14 +3,18 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/thread.h"
 #include "catalog/records/registration.h"
+#include "catalog/relay/relay_client.h"
+#include "catalog/relay/relay_server.h"
 #include "catalog/replication/catalog_files.h"
 #include "disk/disk_file.h"
 #include "disk/disk_usage.h"
+#include "etcd/backoff.h"
 #include "node/authenticator.h"
 #include "node/catalog_refusal.h"
 #include "node/services.h"
@@ -28,7 +32,8 @@ constexpr std::chrono::seconds kConnectTimeout{3};
 constexpr std::chrono::seconds kTlsConnectTimeout{10};
 constexpr std::chrono::minutes kIdleConnectionTimeout{15};
 constexpr std::chrono::seconds kBlockedShutdownTimeout{2};
-constexpr std::chrono::milliseconds kStartRetryDelay{100};
+constexpr std::chrono::milliseconds kMinStartRetryDelay{100};
+constexpr std::chrono::milliseconds kMaxStartRetryDelay{500};
 constexpr std::string_view kLostCatalogMessage =
     "etcd has lost the catalog that other nodes know; run `nearcut catalog restore`, or, to create "
     "a new cluster, stop those nodes and empty etcd again";
@@ -63,7 +68,8 @@ void request_shutdown() { ::kill(::getpid(), SIGTERM); }
 Result<bool> wait_for_success(const ShutdownSignals& signals,
                               const std::function<Status()>& operation) {
   std::string logged_message;
-  for (Status status; !(status = operation()); std::this_thread::sleep_for(kStartRetryDelay)) {
+  Backoff backoff(kMinStartRetryDelay, kMaxStartRetryDelay);
+  for (Status status; !(status = operation()); backoff.increase_delay()) {
     if (status.error().code != ErrorCode::unavailable) {
       return tl::make_unexpected(status.error());
     }
@@ -73,6 +79,7 @@ Result<bool> wait_for_success(const ShutdownSignals& signals,
     if (signals.has_signal()) {
       return false;
     }
+    std::this_thread::sleep_for(backoff.draw_delay());
   }
   return true;
 }
@@ -97,6 +104,8 @@ class Node {
   bool has_false_catalog() const { return has_false_catalog_; }
 
  private:
+  Status create_catalog();
+  TransportOptions make_transport_options() const;
   Status start_catalog();
   Status open_listeners();
   Status start_services();
@@ -115,14 +124,15 @@ class Node {
   std::jthread heap_thread_{trim_heap_periodically, config_.memory_bytes};
   EventLoop loop_{"network"};
   EtcdClient etcd_{make_etcd_options(config_)};
-  /// After a restore the node stops, and its supervisor starts it again.
-  CatalogCache catalog_{etcd_,
-                        {.node_id = config_.id, .disks = &disks_, .on_restore = request_shutdown}};
-  Membership membership_{catalog_};
+  TlsContext transport_tls_;
+  std::unique_ptr<RelayClient> relay_client_;
+  std::optional<CatalogCache> catalog_;
+  std::optional<Membership> membership_;
   MetricsRegistry metrics_;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<Transport> transport_;
   std::optional<Rpc> rpc_;
+  std::optional<RelayServer> relay_server_;
   std::optional<NodeCatalogLease> catalog_lease_;
   std::optional<TokenAuthenticator> authenticator_;
   std::optional<NodeContext> context_;
@@ -130,10 +140,12 @@ class Node {
 };
 
 Status Node::serve_until_signal(const ShutdownSignals& signals) {
+  NEARCUT_RETURN_IF_ERROR(create_catalog());
   const std::function<Status()> start_steps[] = {
       [this] { return start_catalog(); },
       [this] {
-        return catalog_.is_synchronized() ? check_live_releases(catalog_, membership_) : Status();
+        return catalog_->is_synchronized() ? check_live_releases(*catalog_, *membership_)
+                                           : Status();
       }};
   for (const auto& step : start_steps) {
     NEARCUT_ASSIGN_OR_RETURN(const bool has_succeeded, wait_for_success(signals, step));
@@ -142,8 +154,8 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
     }
   }
   NEARCUT_RETURN_IF_ERROR(open_listeners());
-  if (catalog_.is_synchronized()) {
-    NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
+  if (catalog_->is_synchronized()) {
+    NEARCUT_RETURN_IF_ERROR(check_unique_id(*membership_, record_));
   }
   NEARCUT_RETURN_IF_ERROR(start_services());
   std::atomic<bool> is_superseded = false;
@@ -152,9 +164,9 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
     is_superseded = true;
     request_shutdown();
   };
-  const NodeRegistration registration(make_etcd_options(config_), catalog_, membership_, record_,
-                                      stop_superseded_node);
-  const RefusalAnnouncer announcer(make_etcd_options(config_), catalog_, record_, [this] {
+  const NodeRegistration registration(make_etcd_options(config_), *catalog_, *membership_, record_,
+                                      relay_client_.get(), stop_superseded_node);
+  const RefusalAnnouncer announcer(*context_, [this] {
     has_false_catalog_ = true;
     request_shutdown();
   });
@@ -169,6 +181,43 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
                       record_.id);
   }
   return {};
+}
+
+Status Node::create_catalog() {
+  if (config_.is_tls_enabled) {
+    NEARCUT_ASSIGN_OR_RETURN(transport_tls_, load_tls_context(config_.tls_files));
+  }
+  if (is_catalog_follower(config_)) {
+    NEARCUT_ASSIGN_OR_RETURN(
+        relay_client_, RelayClient::create(loop_, make_transport_options(), config_.catalog_relays,
+                                           make_etcd_options(config_)));
+    etcd_.set_forwarder(std::bind_front(&RelayClient::forward_call, relay_client_.get()));
+  }
+  const auto count_etcd_clients = [this] {
+    return relay_client_ || config_.catalog_relays.empty() ? std::ssize(*membership_->get_members())
+                                                           : std::ssize(config_.catalog_relays);
+  };
+  // After a restore the node stops, and its supervisor starts it again.
+  catalog_.emplace(etcd_, CatalogCacheOptions{.node_id = config_.id,
+                                              .disks = &disks_,
+                                              .on_restore = request_shutdown,
+                                              .upstream = relay_client_.get(),
+                                              .count_etcd_clients = count_etcd_clients});
+  membership_.emplace(*catalog_);
+  if (relay_client_) {
+    relay_client_->start(*catalog_, *membership_);
+  }
+  return {};
+}
+
+TransportOptions Node::make_transport_options() const {
+  return {.node_id = config_.id,
+          .listen_address = config_.transport_address,
+          .cluster_secret = config_.cluster_secret,
+          .tls = transport_tls_,
+          .connect_timeout = transport_tls_ ? kTlsConnectTimeout : kConnectTimeout,
+          .idle_timeout = kIdleConnectionTimeout,
+          .max_queued_bytes = layout_.max_send_queue_bytes};
 }
 
 /// A node with empty disks cannot tell a new cluster from an emptied etcd by itself. So only a
@@ -192,22 +241,23 @@ Status Node::start_catalog() {
                         "catalog restore`");
     }
   }
-  return catalog_.start();
+  return catalog_->start();
 }
 
 Status Node::open_listeners() {
-  TlsContext transport_tls;
   TlsContext http_tls;
   if (config_.is_tls_enabled) {
     const TlsFiles& files = config_.tls_files;
-    NEARCUT_ASSIGN_OR_RETURN(transport_tls, load_tls_context(files));
     NEARCUT_ASSIGN_OR_RETURN(http_tls, load_tls_context({.certificate_file = files.certificate_file,
                                                          .key_file = files.key_file}));
   }
   // A link to a peer has 31 KB of TLS state, half the allowance of an HTTP connection.
-  const auto count_reserved_connections = [this, has_tls = transport_tls != nullptr] {
-    const std::size_t peer_count = has_tls ? membership_.get_members()->size() : 0;
-    return std::min(peer_count / 2, layout_.max_http_connection_count - kMinHttpConnectionCount);
+  const auto count_reserved_connections = [this] {
+    // A relay may also have a link to the second transport of each follower.
+    const std::size_t links_per_peer = config_.catalog_relays.empty() || relay_client_ ? 1 : 2;
+    const std::size_t link_count =
+        transport_tls_ ? links_per_peer * membership_->get_members()->size() : 0;
+    return std::min(link_count / 2, layout_.max_http_connection_count - kMinHttpConnectionCount);
   };
   NEARCUT_ASSIGN_OR_RETURN(
       http_server_, HttpServer::create({.listen_address = config_.http_address,
@@ -218,24 +268,20 @@ Status Node::open_listeners() {
                                         .spool = {&memory_.spool, [this] {
                                                     return choose_temporary_directory(disks_);
                                                   }}}));
-  NEARCUT_ASSIGN_OR_RETURN(
-      transport_, Transport::create(loop_, {.node_id = config_.id,
-                                            .listen_address = config_.transport_address,
-                                            .cluster_secret = config_.cluster_secret,
-                                            .tls = transport_tls,
-                                            .connect_timeout = transport_tls ? kTlsConnectTimeout
-                                                                             : kConnectTimeout,
-                                            .idle_timeout = kIdleConnectionTimeout,
-                                            .max_queued_bytes = layout_.max_send_queue_bytes}));
+  NEARCUT_ASSIGN_OR_RETURN(transport_, Transport::create(loop_, make_transport_options()));
   record_.transport_address = transport_->get_listen_address();
   record_.http_url = http_server_->get_url();
   return {};
 }
 
 Status Node::start_services() {
-  reserve_catalog_memory(catalog_, layout_.block_cache_bytes);
+  reserve_catalog_memory(*catalog_, layout_.block_cache_bytes);
   rpc_.emplace(loop_, *transport_);
-  catalog_lease_.emplace(record_, *rpc_, etcd_, catalog_, membership_);
+  if (!relay_client_) {
+    relay_server_.emplace(*rpc_, etcd_, make_etcd_options(config_), *catalog_, *membership_,
+                          record_.incarnation);
+  }
+  catalog_lease_.emplace(record_, *rpc_, etcd_, *catalog_, *membership_);
   if (has_started_empty_) {
     catalog_lease_->record_empty_start();
   }
@@ -244,9 +290,10 @@ Status Node::start_services() {
                        [this] { return catalog_lease_->get_failure_count(); });
   metrics_.add_gauge("nearcut_catalog_witness", "1 if writes and leases depend on this node",
                      [this] { return catalog_lease_->is_witness(); });
-  authenticator_.emplace(config_, catalog_, *catalog_lease_);
+  authenticator_.emplace(config_, *catalog_, *catalog_lease_);
   context_.emplace(NodeContext{config_, record_, memory_, loop_, *transport_, *rpc_, *http_server_,
-                               etcd_, catalog_, membership_, *catalog_lease_, metrics_, disks_});
+                               etcd_, *catalog_, *membership_, *catalog_lease_, metrics_, disks_,
+                               relay_client_.get()});
   services_.push_back(create_status_service(*context_, services_));
   services_.push_back(create_user_service(*context_));
   NEARCUT_RETURN_IF_ERROR(create_services(*context_, services_));
@@ -254,7 +301,7 @@ Status Node::start_services() {
     NEARCUT_RETURN_IF_ERROR(service->start());
   }
   transport_->start([this](const NodeId& id) {
-    const auto member = membership_.find_member(id);
+    const auto member = membership_->find_member(id);
     return member ? std::optional(member->transport_address) : std::nullopt;
   });
   catalog_lease_->start();
@@ -284,7 +331,15 @@ Node::~Node() {
   }
   is_stopping_ = true;
   etcd_.stop();
-  catalog_.stop();
+  if (relay_client_) {
+    relay_client_->stop();
+  }
+  if (catalog_) {
+    catalog_->stop();
+  }
+  if (relay_server_) {
+    relay_server_->stop();
+  }
   for (auto service = services_.rbegin(); service != services_.rend(); ++service) {
     (*service)->stop();
   }

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "catalog/relay/relay_client.h"
 #include "disk/disk_set.h"
 #include "net/certificate_expiry.h"
 #include "net/handshake.h"
@@ -54,6 +55,9 @@ void add_network_metrics(NodeContext& context) {
                       [&] { return context.http_server.get_statistics().failed_request_count; });
   metrics.add_gauge("nearcut_catalog_synchronized", "0 while the node serves without etcd, else 1",
                     [&] { return context.catalog.is_synchronized(); });
+  metrics.add_gauge("nearcut_catalog_following",
+                    "1 while the node reaches etcd through a relay, else 0",
+                    [&] { return context.relay != nullptr && context.relay->is_following(); });
   metrics.add_gauge("nearcut_catalog_conflict",
                     "1 while the node refuses a foreign or older catalog in etcd, else 0",
                     [&] { return !context.catalog.check_conflict(); });

@@ -72,8 +72,8 @@ class StorageService final : public Service {
                                  [this] { scrubber_.request_pass(); }, copy_uploads_}};
   ReplicaAuditor auditor_{{node_.self.id, catalog_, load_version_, blobs_.get_local_store(),
                            *store_, repairer_, maintainer_, copy_uploads_}};
-  CatalogController controller_{
-      {node_.config, node_.etcd, node_.catalog, catalog_, node_.membership, load_version_}};
+  CatalogController controller_{{node_.config, node_.etcd, node_.catalog, catalog_,
+                                 node_.membership, load_version_, node_.rpc}};
   AttemptJobs attempt_jobs_{node_.loop, node_.rpc, catalog_, resolver_, node_.disks};
   ReadServer read_server_;
   ThreadPool listing_pool_{"segment-list", 2};

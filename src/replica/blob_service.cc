@@ -1,5 +1,7 @@
 #include "replica/blob_service.h"
 
+#include <algorithm>
+#include <random>
 #include <span>
 
 #include "base/hash.h"
@@ -112,23 +114,40 @@ Result<IncomingMessage> BlobService::search_blob(const std::vector<NodeId>& hold
   const bool has_down_holder = std::ranges::any_of(
       holders, [&](const NodeId& id) { return std::ranges::count(sources, id) == 0; });
   ErrorCode code = has_down_holder ? ErrorCode::unavailable : ErrorCode::data_loss;
-  for (auto& response : rpc_.call_all_and_wait(sources, kGetBlob, blob_id, kSearchTimeout)) {
-    if (response) {
-      return std::move(response);
+  const auto is_holder = [&](const NodeId& id) { return std::ranges::count(holders, id) > 0; };
+  std::vector<NodeId> live_holders;
+  std::ranges::copy_if(sources, std::back_inserter(live_holders), is_holder);
+  std::erase_if(sources, is_holder);
+  // Holders are slow when all nodes ask them, and searches by all nodes would connect every pair.
+  bool has_slow_holder = false;
+  for (const std::vector<NodeId>* ids : {&live_holders, &sources}) {
+    if (has_slow_holder) {
+      break;
     }
-    if (response.error().code != ErrorCode::not_found &&
-        response.error().code != ErrorCode::data_loss) {
-      code = ErrorCode::unavailable;
+    for (auto& response : rpc_.call_all_and_wait(*ids, kGetBlob, blob_id, kSearchTimeout)) {
+      if (response) {
+        return std::move(response);
+      }
+      const ErrorCode error_code = response.error().code;
+      has_slow_holder |= error_code == ErrorCode::unavailable;
+      if (error_code != ErrorCode::not_found && error_code != ErrorCode::data_loss) {
+        code = ErrorCode::unavailable;
+      }
     }
   }
   const auto members = membership_.get_members();
   // Every gateway has a copy, so concurrent requests would receive one from each.
+  std::vector<NodeId> gateway_ids;
   for (const Member& member : *members) {
     if (member.role == NodeRole::compute && member.is_live) {
-      if (auto response = rpc_.call_and_wait(member.id, {.type = kGetBlob, .header = blob_id},
-                                             kSearchTimeout)) {
-        return response;
-      }
+      gateway_ids.push_back(member.id);
+    }
+  }
+  std::ranges::shuffle(gateway_ids, std::random_device());
+  for (const NodeId& id : gateway_ids) {
+    if (auto response =
+            rpc_.call_and_wait(id, {.type = kGetBlob, .header = blob_id}, kSearchTimeout)) {
+      return response;
     }
   }
   return tl::make_unexpected(Error{code});

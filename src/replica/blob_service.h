@@ -63,8 +63,9 @@ class BlobService {
   void write_pending_blobs();
   [[nodiscard]] Result<std::string> read_local_blob(const std::string& blob_id);
 
-  /// Asks every live storage node, and then the gateways. Returns ErrorCode::data_loss if none has
-  /// an intact copy, and all those storage nodes, including all `holders`, have answered.
+  /// Asks the holders, every other live storage node unless a holder is slow, and then the
+  /// gateways. Returns ErrorCode::data_loss if none has an intact copy, and all those storage
+  /// nodes, including all `holders`, have answered.
   [[nodiscard]] Result<IncomingMessage> search_blob(const std::vector<NodeId>& holders,
                                                     const std::string& blob_id);
 

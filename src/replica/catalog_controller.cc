@@ -7,6 +7,8 @@
 #include "catalog/records/record_removal.h"
 #include "catalog/records/suffix_records.h"
 #include "catalog/replication/backup.h"
+#include "replica/data_messages.h"
+#include "replica/failure_confirmation.h"
 #include "service/catalog_memory.h"
 
 namespace nearcut {
@@ -268,6 +270,20 @@ CatalogController::Transitions CatalogController::observe_liveness(const DataSna
     if (Clock::now() - begin_time >= delay &&
         !(member.is_live && is_excluded_by_commit(snapshot, member.id, begin_time))) {
       (member.is_live ? transitions.returned_nodes : transitions.lost_nodes).insert(member.id);
+    }
+  }
+  // A slow or paused etcd also ends the leases of nodes that work.
+  std::vector<NodeId> suspected_ids;
+  for (const NodeId& id : transitions.lost_nodes) {
+    if (std::ranges::any_of(map.groups, [&](const auto& group) { return group.has_replica(id); })) {
+      suspected_ids.push_back(id);
+    }
+  }
+  const auto responses = call_suspected_nodes(node_.rpc, suspected_ids, kProbeReplica, "");
+  for (std::size_t index = 0; index < responses.size(); ++index) {
+    if (responses[index]) {
+      transitions.lost_nodes.erase(suspected_ids[index]);
+      contradiction_times_.erase({suspected_ids[index], false});
     }
   }
   return transitions;

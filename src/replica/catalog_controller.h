@@ -7,6 +7,7 @@
 #include "base/periodic_task.h"
 #include "catalog/records/placement_transactions.h"
 #include "catalog/records/record_removal.h"
+#include "net/rpc.h"
 #include "replica/expiry_timers.h"
 #include "service/config.h"
 
@@ -27,6 +28,7 @@ class CatalogController {
     DataCatalog& catalog;
     const Membership& membership;
     VersionLoader load_version;
+    Rpc& rpc;
   };
 
   explicit CatalogController(Dependencies dependencies) : node_(std::move(dependencies)) {}

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "base/hash.h"
 #include "base/log.h"
 #include "catalog/records/suffix_records.h"
 #include "catalog/replication/backup.h"
@@ -93,6 +94,17 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
     report_unknown_paths({});
     return {};
   }
+  std::uint32_t file_checksum = 0;
+  for (const std::vector<std::string>* names : {&uuids, &std::as_const(paths)}) {
+    for (const std::string& name : *names) {
+      file_checksum += compute_crc32c(as_byte_span(name));
+    }
+  }
+  if (std::exchange(finished_file_checksum_, file_checksum) == file_checksum &&
+      disk_epoch == disk_epoch_ && finished_snapshot_.lock() == node_.catalog.get_snapshot()) {
+    return {};
+  }
+  finished_snapshot_.reset();
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, node_.catalog.read_snapshot());
   if (!node_.cache.list_entries(kGarbageCollectionSuspendedKey).empty()) {
     return make_error(ErrorCode::failed_precondition,
@@ -119,6 +131,9 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
   }
   if (Status status = collect_uploads(pass, paths); !status) {
     last_failure = std::move(status);
+  }
+  if (last_failure && pass.unknown_paths.empty() && !pass.has_kept_blob) {
+    finished_snapshot_ = snapshot;
   }
   report_unknown_paths(std::move(pass.unknown_paths));
   has_backlog_ = pass.has_deleted_moved_shards && !last_failure;
@@ -380,9 +395,12 @@ Status GarbageCollector::collect_blobs(Pass& pass, const std::vector<std::string
     } else if (!needed_ids.contains(blob_id)) {
       NEARCUT_ASSIGN_OR_RETURN(reason, find_removal_reason(pass, path));
     } else if (const std::size_t index = snapshot.placement->get_group_index(blob_id);
-               !held_groups_[index] &&
-               std::ranges::all_of(snapshot.placement->groups[index].replicas, has_blob)) {
-      reason = describe_move(snapshot.placement->groups[index]);
+               !held_groups_[index]) {
+      if (std::ranges::all_of(snapshot.placement->groups[index].replicas, has_blob)) {
+        reason = describe_move(snapshot.placement->groups[index]);
+      } else {
+        pass.has_kept_blob = true;
+      }
     }
     if (!reason) {
       continue;
@@ -391,6 +409,8 @@ Status GarbageCollector::collect_blobs(Pass& pass, const std::vector<std::string
     if (!has_become_needed(blob_id, snapshot, *node_.catalog.get_snapshot()) &&
         node_.blobs.delete_unused_blob(blob_id, start_time)) {
       log_deletion(path, *reason);
+    } else {
+      pass.has_kept_blob = true;
     }
   }
   return {};

@@ -64,6 +64,8 @@ class GarbageCollector {
     std::set<NodeId> silent_nodes;
     std::chrono::nanoseconds verification_time{};
     bool has_deleted_moved_shards = false;
+    /// Whether a blob that this node does not need is left for a later pass.
+    bool has_kept_blob = false;
   };
 
   /// What was true when a dataset's files were last collected. Unchanged parts are skipped.
@@ -110,6 +112,9 @@ class GarbageCollector {
   /// Held from the comparison of a pass's records with the cached ones until the file is deleted.
   std::mutex deletion_mutex_;
   bool has_backlog_ = false;
+  /// The inputs of the last pass if it has left nothing to do. Repeating it would only load etcd.
+  std::weak_ptr<const DataSnapshot> finished_snapshot_;
+  std::uint32_t finished_file_checksum_ = 0;
   /// Those of the last pass.
   std::set<std::string> unknown_paths_;
   std::set<std::string> reported_paths_;

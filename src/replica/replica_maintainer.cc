@@ -13,7 +13,8 @@ namespace {
 
 constexpr std::chrono::seconds kInterval{1};
 constexpr std::chrono::seconds kMaxRetryDelay{300};
-/// No node notices a rollback of etcd that loses only reports, so each rereads its own.
+/// No node notices a rollback of etcd that loses only reports, so each rereads its own after
+/// its watch has ended, at most this often.
 constexpr std::chrono::seconds kReportVerificationInterval{60};
 /// A check that still fails at this retry delay, although every node is live, has met lost
 /// metadata.
@@ -416,7 +417,7 @@ Status ReplicaMaintainer::write_zarr_metadata(const DataSnapshot& snapshot) {
 
 Status ReplicaMaintainer::publish_report() {
   if (!check_incarnation(node_.membership, node_.config.id, node_.incarnation)) {
-    published_report_.clear();
+    published_report_.reset();
     return {};
   }
   std::unique_lock lock(mutex_);
@@ -432,18 +433,27 @@ Status ReplicaMaintainer::publish_report() {
   }
   report.set_incarnation(node_.incarnation);
   missing_file_count_ = report.missing_file_count();
-  if (!published_report_.empty() && Clock::now() >= report_verification_time_ &&
-      node_.cache.is_synchronized()) {
+  if (!node_.cache.is_synchronized()) {
+    return {};
+  }
+  const std::uint64_t watch_count = node_.cache.get_watch_count();
+  const auto record_verification = [&](std::optional<ReplicaReport> stored_report) {
+    published_report_ = std::move(stored_report);
+    verified_watch_count_ = watch_count;
+    report_verification_time_ = Clock::now() + kReportVerificationInterval;
+  };
+  if (published_report_ && watch_count != verified_watch_count_ &&
+      Clock::now() >= report_verification_time_) {
     NEARCUT_ASSIGN_OR_RETURN(const auto stored,
                              node_.etcd.get_key(get_replica_report_key(node_.config.id)));
-    published_report_ = stored ? stored->value : "";
-    report_verification_time_ = Clock::now() + kReportVerificationInterval;
+    const bool is_stored = stored && stored->value == published_report_->SerializeAsString();
+    record_verification(is_stored ? published_report_ : std::nullopt);
   }
-  if (report.SerializeAsString() != published_report_ && node_.cache.is_synchronized()) {
-    published_report_.clear();
+  if (!published_report_ ||
+      !is_report_equivalent(*published_report_, report, node_.config.id, *check.map)) {
+    published_report_.reset();
     NEARCUT_RETURN_IF_ERROR(write_replica_report(node_.etcd, node_.config.id, report));
-    published_report_ = report.SerializeAsString();
-    report_verification_time_ = Clock::now() + kReportVerificationInterval;
+    record_verification(report);
     log_info("checked replicas: placement_epoch={}, incomplete_group_count={}",
              report.placement_epoch(), report.incomplete_groups_size());
   }

@@ -144,9 +144,11 @@ class ReplicaMaintainer {
   std::mutex mutex_;
   ReplicaCheck check_;
 
-  /// These belong to the thread of `report_task_`. The report is empty if the stored one is
+  /// These belong to the thread of `report_task_`. The report is absent if the stored one is
   /// unknown.
-  std::string published_report_;
+  std::optional<ReplicaReport> published_report_;
+  /// CatalogCache::get_watch_count() before that report was last read or written.
+  std::uint64_t verified_watch_count_ = 0;
   Clock::time_point report_verification_time_;
 
   /// The remaining members belong to the thread of `check_task_`.

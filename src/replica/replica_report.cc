@@ -32,4 +32,17 @@ ReplicaReport build_replica_report(const std::string& node_id, const ReplicaChec
   return report;
 }
 
+bool is_report_equivalent(const ReplicaReport& published, ReplicaReport report,
+                          const std::string& node_id, const PlacementMap& map) {
+  const std::int64_t epoch = published.placement_epoch();
+  const auto has_changed = [&](const PlacementGroup& group) {
+    return group.epoch > epoch && group.has_holder(node_id);
+  };
+  if (epoch < report.placement_epoch() && !map.excluded_nodes.contains(node_id) &&
+      std::ranges::none_of(map.groups, has_changed)) {
+    report.set_placement_epoch(epoch);
+  }
+  return report.SerializeAsString() == published.SerializeAsString();
+}
+
 }  // namespace nearcut

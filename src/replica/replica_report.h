@@ -37,4 +37,9 @@ using GroupDefects = std::map<std::size_t, DefectCounts>;
                                                  std::uint64_t file_epoch,
                                                  const GroupDefects& defects);
 
+/// Returns whether the stored report `published` tells readers the same as `report` of `node_id`,
+/// which is for `map`. That holds after a change of the map that concerns only other nodes.
+[[nodiscard]] bool is_report_equivalent(const ReplicaReport& published, ReplicaReport report,
+                                        const std::string& node_id, const PlacementMap& map);
+
 }  // namespace nearcut

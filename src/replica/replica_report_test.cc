@@ -15,6 +15,22 @@ ReplicaCheck make_check() {
           .file_epoch = 7};
 }
 
+TEST(ReplicaReportTest, OnlyAChangeOfTheOwnGroupsNeedsANewReport) {
+  PlacementMap map{.epoch = 2, .groups = {{{"a", "b"}, {}, 1}, {{"b", "c"}, {"b", "d"}, 2}}};
+  ReplicaReport published;
+  published.set_placement_epoch(1);
+  published.set_group_count(2);
+  ReplicaReport report = published;
+  report.set_placement_epoch(2);
+
+  EXPECT_TRUE(is_report_equivalent(published, report, "a", map));
+  EXPECT_FALSE(is_report_equivalent(published, report, "c", map));
+  map.excluded_nodes["e"] = 2;
+  EXPECT_FALSE(is_report_equivalent(published, report, "e", map));
+  report.add_incomplete_groups(0);
+  EXPECT_FALSE(is_report_equivalent(published, report, "a", map));
+}
+
 TEST(ReplicaReportTest, CheckOfAnEarlierFileEpochConfirmsNoGroup) {
   EXPECT_THAT(build_replica_report("a", make_check(), 7, {}).incomplete_groups(), IsEmpty());
   EXPECT_THAT(build_replica_report("a", make_check(), 8, {}).incomplete_groups(),

@@ -18,7 +18,7 @@ constexpr std::chrono::seconds kMaxReadinessDelay{30};
 
 /// Visits the saved copies that followed the state from which `current` was restored, the latest
 /// first. Skips unreadable files, because other nodes have copies too.
-void visit_previous_catalogs(const DiskSet& disks, const CatalogSnapshot& current,
+void visit_previous_catalogs(const DiskSet& disks, const CatalogState& current,
                              const std::function<void(DataSnapshot)>& visit_copy) {
   std::multimap<std::string, Disk*, std::greater<>> files;
   for (Disk* disk : disks.list_healthy_disks()) {
@@ -64,7 +64,7 @@ Status RestoreReconciler::reconcile_records(const std::stop_token& stop_token) {
     versions_ = {{}, {}, identity ? identity->mod_revision : 0, node_.load_version};
     const auto current = node_.catalog.get_snapshot();
     bool has_copy = false;
-    visit_previous_catalogs(node_.disks, node_.cache.copy_snapshot(), [&](DataSnapshot copy) {
+    visit_previous_catalogs(node_.disks, node_.cache.get_state(), [&](DataSnapshot copy) {
       if (std::exchange(has_copy, true)) {
         versions_->merge_older_copy(*current, copy);
       } else {

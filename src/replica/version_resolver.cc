@@ -43,7 +43,7 @@ Result<VersionRecord> VersionResolver::find_version(const std::string& name,
   NEARCUT_RETURN_IF_ERROR(lease_.confirm_catalog());
   // Another gateway may have pinned a version that is committed, but not published yet.
   if (version > catalog_.get_snapshot()->get_dataset(name).last_version() &&
-      !catalog_cache_.refresh_quickly(get_dataset_key(name))) {
+      !catalog_cache_.refresh_quickly()) {
     return make_error(ErrorCode::unavailable,
                       "this gateway lacks version {} of dataset '{}', and cannot reach etcd",
                       *version, name);

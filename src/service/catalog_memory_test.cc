@@ -21,13 +21,13 @@ TEST(CatalogMemoryTest, GrowingCatalogEvictsFreeBlocks) {
     return ::mincore(mapping.data(), 1, &flags) == 0 && (flags & 1) != 0;
   };
 
-  ASSERT_TRUE(catalog.adopt_snapshot({1, {{"catalog/record", "small", 1}}}));
+  ASSERT_TRUE(catalog.adopt_state(CatalogState({1, {{"catalog/record", "small", 1}}})));
   EXPECT_TRUE(is_resident());
-  ASSERT_TRUE(
-      catalog.adopt_snapshot({2, {{"catalog/record", std::string(2 * kMebibyte, 'x'), 2}}}));
+  ASSERT_TRUE(catalog.adopt_state(
+      CatalogState({2, {{"catalog/record", std::string(2 * kMebibyte, 'x'), 2}}})));
   EXPECT_FALSE(is_resident());
   // This restores the limit for other tests.
-  EXPECT_TRUE(catalog.adopt_snapshot({.revision = 3}));
+  EXPECT_TRUE(catalog.adopt_state(CatalogState({.revision = 3})));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "service/config.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
@@ -61,6 +62,20 @@ class SettingsReader : public JsonObjectReader {
     }
   }
 
+  /// Accepts a list of texts such as "storage-1@192.0.2.1:7400".
+  void read_relays(std::string_view key, std::vector<RelayAddress>& relays) {
+    for (const auto& text :
+         get_optional<std::vector<std::string>>(key).value_or(std::vector<std::string>())) {
+      const std::size_t separator_index = text.find('@');
+      if (separator_index == std::string::npos) {
+        record_error(fmt::format("'{}': '{}' must have the form ID@ADDRESS:PORT", key, text));
+        continue;
+      }
+      store_result(key, parse_address(text.substr(separator_index + 1)),
+                   relays.emplace_back(text.substr(0, separator_index)).transport_address);
+    }
+  }
+
  private:
   template <typename T>
   void store_result(std::string_view key, const Result<T>& result, T& value) {
@@ -76,6 +91,7 @@ void read_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_value("rack", config.rack);
   reader.read_address("transport_address", config.transport_address);
   reader.read_address("http_address", config.http_address);
+  reader.read_relays("catalog_relays", config.catalog_relays);
   reader.read_byte_size("memory", config.memory_bytes);
   reader.read_count("worker_threads", config.worker_threads);
   reader.read_count("worker_cpu_percent", config.worker_cpu_percent);
@@ -202,6 +218,11 @@ Result<NodeConfig> load_node_config(const std::filesystem::path& path) {
   NEARCUT_RETURN_IF_ERROR(check_owner_only(config->tls_files.key_file));
   NEARCUT_ASSIGN_OR_RETURN(config->cluster_secret, read_secret(config->cluster_secret_file));
   return config;
+}
+
+bool is_catalog_follower(const NodeConfig& config) {
+  return !config.catalog_relays.empty() &&
+         std::ranges::count(config.catalog_relays, config.id, &RelayAddress::id) == 0;
 }
 
 EtcdOptions make_etcd_options(const NodeConfig& config) {

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "catalog/records/membership.h"
+#include "catalog/relay/relay_address.h"
 #include "net/address.h"
 #include "net/tls.h"
 
@@ -27,6 +28,8 @@ struct NodeConfig {
   Address transport_address{.port = 7400};
   Address http_address{.port = 7401};
   std::vector<std::string> etcd_endpoints;
+  /// The nodes that talk to etcd for the others. If there are none, every node does.
+  std::vector<RelayAddress> catalog_relays;
 
   std::filesystem::path cluster_secret_file;
   /// The contents of `cluster_secret_file`, which only load_node_config() reads.
@@ -74,6 +77,9 @@ struct NodeConfig {
                                                    const std::filesystem::path& base_directory);
 
 [[nodiscard]] Result<NodeConfig> load_node_config(const std::filesystem::path& path);
+
+/// Returns whether the node reaches etcd through `catalog_relays`.
+[[nodiscard]] bool is_catalog_follower(const NodeConfig& config);
 
 [[nodiscard]] EtcdOptions make_etcd_options(const NodeConfig& config);
 

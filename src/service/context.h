@@ -17,6 +17,7 @@ namespace nearcut {
 
 class CatalogLease;
 class DiskSet;
+class RelayClient;
 
 /// The shared parts of a node. The context and its members outlive every service.
 struct NodeContext {
@@ -34,6 +35,8 @@ struct NodeContext {
   CatalogLease& catalog_lease;
   MetricsRegistry& metrics;
   const DiskSet& disks;
+  /// Null unless is_catalog_follower().
+  RelayClient* relay;
 };
 
 /// A part of a node. Its constructor registers routes, handlers and metrics; no message or request

@@ -6,8 +6,9 @@
 
 #include "catalog/records/data_catalog.h"
 #include "catalog/replication/backup.h"
+#include "catalog/replication/catalog_changes.h"
 #include "catalog/replication/lease_configuration.h"
-#include "etcd/snapshot.h"
+#include "etcd/backoff.h"
 #include "service/blocking_handler.h"
 
 namespace nearcut {
@@ -18,16 +19,18 @@ using std::chrono::nanoseconds;
 
 // Earlier releases use the codes 1 and 2.
 constexpr MessageType kLeaseRequest{Channel::node, 10};
-/// The request's header is the sender's CatalogLabel::write_id. The response's payload is a
-/// serialized CatalogSnapshot.
+/// A CatalogChangesRequest. The response's payload is a CatalogChanges.
 constexpr MessageType kGetCatalog{Channel::node, 11};
 
 constexpr milliseconds kRenewalInterval = kLeaseDuration / 4;
+/// A storage node that is no witness has no lease, and polls the witnesses only to recover. Those
+/// polls are spread, so that their TLS handshakes do not delay the gateways' polls after a restart.
+constexpr milliseconds kPollSpreadPerNode{20};
 constexpr milliseconds kMaintenanceInterval{250};
 constexpr milliseconds kMaintenanceRetryDelay{5000};
 constexpr milliseconds kFetchTimeout{2000};
 constexpr milliseconds kQuickReadTimeout{1000};
-/// A change usually arrives through etcd's watch, which costs less than a copy of the catalog.
+/// A change usually arrives through etcd's watch, which costs the witnesses nothing.
 constexpr milliseconds kWatchTimeout{50};
 constexpr milliseconds kWatchPollInterval{1};
 /// Bounds the queue of a witness whose disk is blocked.
@@ -68,18 +71,17 @@ NodeCatalogLease::NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient&
       membership_(membership),
       protocol_(*this, self.id, self.incarnation) {
   rpc.set_handler(kLeaseRequest, std::bind_front(&NodeCatalogLease::serve_request, this));
-  set_blocking_handler(rpc, kGetCatalog, serving_thread_, [this](const IncomingMessage& request) {
-    return serve_catalog(request.header);
-  });
+  set_blocking_handler(rpc, kGetCatalog, serving_thread_,
+                       [this](const IncomingMessage& request) { return serve_catalog(request); });
 }
 
 void NodeCatalogLease::start() {
   // Other nodes do not poll the witnesses regularly, which a session needs to be approved.
   if (role_ == NodeRole::compute) {
-    etcd_session_.start();
+    etcd_session_.start([this] { return catalog_.is_synchronized(); });
   }
   renewal_task_.start("catalog-lease", kRenewalInterval,
-                      [this](const std::stop_token&) { return protocol_.renew_in_background(); });
+                      [this](const std::stop_token&) { return renew_in_background(); });
   maintenance_task_.start("witnesses", kMaintenanceInterval,
                           [this](const std::stop_token&) { return maintain_configuration(); });
 }
@@ -185,7 +187,7 @@ LeaseConfiguration NodeCatalogLease::select_configuration(const LeaseConfigurati
 }
 
 Status NodeCatalogLease::refresh_catalog(bool is_quick) {
-  return is_quick ? catalog_.refresh_quickly(kCatalogPrefix) : catalog_.refresh();
+  return is_quick ? catalog_.refresh_quickly() : catalog_.refresh();
 }
 
 Result<PublicationChain> NodeCatalogLease::read_publications(bool is_quick) {
@@ -201,14 +203,18 @@ Status NodeCatalogLease::fetch_catalog(const NodeId& peer_id, const CatalogVersi
     sleep_for(kWatchPollInterval);
   }
   if (!has_version() && version.history_id() == get_view()->version.history_id()) {
-    NEARCUT_ASSIGN_OR_RETURN(
-        const IncomingMessage response,
-        rpc_.call_and_wait(peer_id, {kGetCatalog, catalog_.get_label().write_id}, kFetchTimeout));
-    NEARCUT_ASSIGN_OR_RETURN(CatalogSnapshot snapshot,
-                             parse_catalog_snapshot(as_string_view(response.payload.get_bytes())));
-    // The watch must not apply the changes of a rolled-back etcd to a copy of the lost history.
-    NEARCUT_RETURN_IF_ERROR(check_history(catalog_, make_catalog_label(snapshot).write_id));
-    NEARCUT_RETURN_IF_ERROR(catalog_.adopt_snapshot(std::move(snapshot)));
+    const auto request_changes = [&](CatalogChangesRequest request) {
+      request.set_write_id(catalog_.get_label().write_id);
+      return rpc_.call_and_wait(peer_id, {kGetCatalog, request.SerializeAsString()}, kFetchTimeout)
+          .and_then(parse_catalog_changes);
+    };
+    NEARCUT_ASSIGN_OR_RETURN(auto state,
+                             fetch_catalog_state(catalog_.get_state(), request_changes));
+    if (state) {
+      // The watch must not apply the changes of a rolled-back etcd to a copy of the lost history.
+      NEARCUT_RETURN_IF_ERROR(check_history(catalog_, state->get_label().write_id));
+      NEARCUT_RETURN_IF_ERROR(catalog_.adopt_state(*std::move(state)));
+    }
   }
   if (!has_version()) {
     return make_error(ErrorCode::unavailable, "node '{}' cannot adopt revision {} of node '{}'",
@@ -280,17 +286,25 @@ void NodeCatalogLease::serve_request(const IncomingMessage& message,
   }
 }
 
-Result<RpcResponse> NodeCatalogLease::serve_catalog(const std::string& peer_write_id) {
-  NEARCUT_RETURN_IF_ERROR(check_history(catalog_, peer_write_id));
-  std::shared_ptr<const Block> block = served_catalog_.lock();
-  if (!block || served_revision_ != catalog_.get_revision()) {
-    CatalogSnapshot snapshot = catalog_.copy_snapshot();
-    served_revision_ = snapshot.revision;
-    block = std::make_shared<Block>(
-        copy_to_block(as_byte_span(serialize_catalog_snapshot(std::move(snapshot)))));
-    served_catalog_ = block;
+Result<RpcResponse> NodeCatalogLease::serve_catalog(const IncomingMessage& message) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<CatalogChangesRequest>(message));
+  NEARCUT_RETURN_IF_ERROR(check_history(catalog_, request.write_id()));
+  const std::string changes = catalog_.list_changes(request).SerializeAsString();
+  return RpcResponse{.payload = copy_to_block(as_byte_span(changes)), .lane = Lane::interactive};
+}
+
+Status NodeCatalogLease::renew_in_background() {
+  if (role_ == NodeRole::storage && !protocol_.is_witness() && get_view()->record_revision != 0) {
+    if (!poll_time_) {
+      poll_time_ =
+          get_time() + draw_jitter(kPollSpreadPerNode * std::ssize(*membership_.get_members()));
+    }
+    if (get_time() < *poll_time_) {
+      return {};
+    }
+    poll_time_.reset();
   }
-  return RpcResponse{.payload = block, .lane = Lane::interactive};
+  return protocol_.renew_in_background();
 }
 
 /// Replaces failed witnesses and holders while no client writes. The live node with the lowest id

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "base/periodic_task.h"
 #include "base/thread.h"
@@ -57,7 +58,8 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   Status renew_expired_lease();
   void save_first_configuration();
   void serve_request(const IncomingMessage& message, const Rpc::Responder& respond);
-  Result<RpcResponse> serve_catalog(const std::string& peer_write_id);
+  Result<RpcResponse> serve_catalog(const IncomingMessage& message);
+  Status renew_in_background();
   Status maintain_configuration();
 
   const NodeId node_id_;
@@ -82,13 +84,12 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   Status renewal_status_;
   std::atomic<std::uint64_t> failure_count_ = 0;
 
-  /// Concurrent responses share one copy of the catalog. For `serving_thread_` only.
-  std::weak_ptr<const Block> served_catalog_;
-  std::int64_t served_revision_ = -1;
-
   /// The last catalog revision that needed no reconfiguration. For `maintenance_task_` only.
   std::int64_t maintained_revision_ = -1;
   std::chrono::nanoseconds maintenance_retry_time_{};
+
+  /// For `renewal_task_` only.
+  std::optional<std::chrono::nanoseconds> poll_time_;
 
   std::atomic<int> pending_store_count_ = 0;
   ThreadPool store_thread_{"lease-store", 1};

@@ -87,7 +87,22 @@ Cluster::Cluster() : config_(draw_common_config()) {
   add_machine("etcd").run_service = [this] {
     return etcd.serve_clients({format_host(kFirstHost), kEtcdPort});
   };
-  for (std::int64_t count = draw_integer(3, 4); count > 0; --count) {
+  const int storage_count = static_cast<int>(draw_integer(3, 4));
+  // Half of the clusters have one or two relays, and the other nodes follow those.
+  const auto add_relay = [this](const char* id, int machine_index) {
+    config_.catalog_relays.push_back(
+        {id, {format_host(kFirstHost + machine_index), config_.transport_address.port}});
+  };
+  const std::int64_t relay_choice = draw_integer(0, 5);
+  if (relay_choice < 3) {
+    add_relay("storage-0", 1);
+  }
+  if (relay_choice == 0) {
+    add_relay("storage-1", 2);
+  } else if (relay_choice == 1) {
+    add_relay("gateway-0", storage_count + 1);
+  }
+  for (int count = storage_count; count > 0; --count) {
     add_storage_node();
   }
   for (const char* id : {"gateway-0", "gateway-1"}) {

@@ -12,6 +12,7 @@ import time
 import urllib.request
 from pathlib import Path
 
+import numcodecs
 import pytest
 
 import nearcut
@@ -423,7 +424,9 @@ def test_node_loads_a_catalog_that_exceeds_the_response_limit():
 
             def has_saved_catalog():
                 assert process.poll() is None, process.stderr.read()
-                contents = snapshot_path.read_bytes()
+                header, _, contents = snapshot_path.read_bytes().partition(b"\n")
+                if header.startswith(b"nearcut catalog log"):
+                    contents = numcodecs.Zstd().decode(contents)
                 return all(value in contents for value in values)
 
             wait_until(has_saved_catalog, "the node has loaded all keys")

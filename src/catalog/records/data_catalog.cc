@@ -136,20 +136,15 @@ Transaction::Condition DataSnapshot::require_unchanged(const std::string& key) c
 
 std::shared_ptr<const DataSnapshot> DataCatalog::get_snapshot() const {
   const std::lock_guard lock(mutex_);
-  const std::int64_t revision = cache_.get_revision();
-  if (std::exchange(cache_revision_, revision) == revision) {
-    return snapshot_;
-  }
-  std::vector<CatalogCache::Entry> entries = cache_.list_entries(kDataPrefix);
-  if (entries != entries_) {
+  const CatalogState earlier = std::exchange(state_, cache_.get_state());
+  if (state_.has_changes(earlier, kDataPrefix)) {
     auto snapshot = std::make_shared<DataSnapshot>();
-    for (const CatalogCache::Entry& entry : entries) {
+    for (const CatalogCache::Entry& entry : state_.list_entries(kDataPrefix)) {
       if (!add_record(*entry, *snapshot_, *snapshot)) {
         snapshot->status = make_error(ErrorCode::data_loss,
                                       "catalog record '{}' is malformed or unknown", entry->key);
       }
     }
-    entries_ = std::move(entries);
     snapshot_ = std::move(snapshot);
   }
   return snapshot_;

@@ -90,8 +90,7 @@ class DataCatalog {
   EtcdClient& etcd_;
   CatalogCache& cache_;
   mutable std::mutex mutex_;
-  mutable std::int64_t cache_revision_ = -1;
-  mutable std::vector<CatalogCache::Entry> entries_;
+  mutable CatalogState state_;
   mutable std::shared_ptr<const DataSnapshot> snapshot_ = std::make_shared<DataSnapshot>();
 };
 

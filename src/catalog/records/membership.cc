@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "catalog/records/catalog_format.h"
+#include "catalog/replication/catalog_changes.h"
 
 namespace nearcut {
 namespace {
@@ -103,17 +104,15 @@ std::string get_node_record_key(const NodeId& id) {
 }
 
 std::string get_node_liveness_key(const NodeId& id) {
-  return fmt::format("{}live/{}", kMembershipPrefix, id);
+  return fmt::format("{}{}", kLivenessPrefix, id);
 }
 
 std::shared_ptr<const std::vector<Member>> Membership::get_members() const {
   const std::lock_guard lock(mutex_);
-  if (const std::int64_t revision = cache_.get_revision(); revision != checked_revision_) {
-    checked_revision_ = revision;
-    if (auto entries = cache_.list_entries(kMembershipPrefix); entries != entries_) {
-      members_ = std::make_shared<std::vector<Member>>(build_members(entries, *members_));
-      entries_ = std::move(entries);
-    }
+  const CatalogState earlier = std::exchange(state_, cache_.get_state());
+  if (state_.has_changes(earlier, kMembershipPrefix)) {
+    members_ = std::make_shared<std::vector<Member>>(
+        build_members(state_.list_entries(kMembershipPrefix), *members_));
   }
   return members_;
 }

@@ -74,9 +74,8 @@ class Membership {
   mutable std::mutex mutex_;
   mutable std::shared_ptr<const std::vector<Member>> members_ =
       std::make_shared<std::vector<Member>>();
-  mutable std::int64_t checked_revision_ = -1;
-  /// The entries from which `members_` derives.
-  mutable std::vector<CatalogCache::Entry> entries_;
+  /// Has the entries from which `members_` derives.
+  mutable CatalogState state_;
 };
 
 }  // namespace nearcut

@@ -1,6 +1,7 @@
 #include "catalog/records/placement_transactions.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/text.h"
 #include "catalog/records/placement_balancer.h"
@@ -10,6 +11,22 @@ namespace {
 
 /// Outside kCatalogPrefix, because few nodes read reports.
 constexpr std::string_view kReportPrefix = "replica-reports/v1/";
+/// The nodes of a smaller cluster register within moments.
+constexpr std::size_t kMinSlowlyJoiningNodeCount = 16;
+constexpr std::chrono::milliseconds kJoinInterval{1500};
+constexpr int kMaxJoinIntervalCount = 10;
+
+/// Each node that joins after the first map was created makes groups move.
+void wait_for_joining_nodes(const Membership& membership) {
+  std::size_t known_count = kMinSlowlyJoiningNodeCount - 1;
+  for (int index = 0; index < kMaxJoinIntervalCount; ++index) {
+    const std::size_t count = membership.get_members()->size();
+    if (count <= std::exchange(known_count, count)) {
+      return;
+    }
+    std::this_thread::sleep_for(kJoinInterval);
+  }
+}
 
 bool holds_any_group(const PlacementMap& map, const NodeId& id) {
   return std::ranges::any_of(map.groups,
@@ -69,6 +86,9 @@ Result<Transaction> build_placement_transaction(const DataSnapshot& snapshot,
 Result<std::shared_ptr<const DataSnapshot>> update_placement(DataCatalog& catalog,
                                                              const Membership& membership,
                                                              const PlacementEdit& edit) {
+  if (catalog.get_snapshot()->placement->groups.empty()) {
+    wait_for_joining_nodes(membership);
+  }
   return catalog.update_records([&](const DataSnapshot& snapshot) {
     return build_placement_transaction(snapshot, *membership.get_members(), edit);
   });

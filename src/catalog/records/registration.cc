@@ -5,6 +5,8 @@
 #include "base/log.h"
 #include "base/thread.h"
 #include "catalog/records/catalog_format.h"
+#include "catalog/relay/relay_client.h"
+#include "etcd/backoff.h"
 #include "net/handshake.h"
 
 namespace nearcut {
@@ -12,7 +14,8 @@ namespace {
 
 constexpr std::chrono::seconds kLeaseTimeToLive{5};
 constexpr std::chrono::milliseconds kRenewalInterval{1500};
-constexpr std::chrono::milliseconds kRetryDelay{200};
+constexpr std::chrono::milliseconds kMinRetryDelay{200};
+constexpr std::chrono::milliseconds kMaxRetryDelay{1000};
 constexpr std::chrono::milliseconds kRevocationTimeout{300};
 
 /// Returns ErrorCode::not_found if the node is no longer live. A former leader whose disk blocks
@@ -70,11 +73,13 @@ Status check_live_releases(const CatalogCache& catalog, const Membership& member
 
 NodeRegistration::NodeRegistration(EtcdOptions etcd_options, const CatalogCache& catalog,
                                    const Membership& membership, const NodeRecord& record,
+                                   RelayClient* relay,
                                    std::function<void(const Error&)> on_superseded)
     : etcd_(std::move(etcd_options)),
       catalog_(catalog),
       membership_(membership),
       record_(record),
+      relay_(relay),
       on_superseded_(std::move(on_superseded)),
       thread_(std::bind_front(&NodeRegistration::maintain_lease, this)) {}
 
@@ -84,18 +89,24 @@ NodeRegistration::~NodeRegistration() {
     std::ignore = etcd_.revoke_lease(lease_id_, kRevocationTimeout);
   }
   etcd_.stop();
+  thread_.join();
+  if (relay_ != nullptr) {
+    relay_->end_registration(kRevocationTimeout);
+  }
 }
 
 void NodeRegistration::maintain_lease(const std::stop_token& stop_token) {
   set_thread_name("lease");
   Status status;
+  Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
   do {
     const std::string previous_message = status ? "" : status.error().message;
-    // The lease in a rolled-back etcd must expire, because a restore waits for that.
-    status = catalog_.check_conflict().and_then([this] {
-      return lease_id_ != 0 ? renew_liveness(etcd_, catalog_, record_.id, lease_id_)
-                            : publish_record();
-    });
+    status = announce_node();
+    if (status || !catalog_.is_synchronized()) {
+      backoff.reset_delay();
+    } else if (!previous_message.empty()) {
+      backoff.increase_delay();
+    }
     if (!status && status.error().code == ErrorCode::already_exists) {
       on_superseded_(status.error());
       return;
@@ -106,7 +117,50 @@ void NodeRegistration::maintain_lease(const std::stop_token& stop_token) {
     if (!status && status.error().message != previous_message && !stop_token.stop_requested()) {
       log_warning("cannot announce this node as live: {}", status.error().message);
     }
-  } while (sleep_unless_stopped(stop_token, status ? kRenewalInterval : kRetryDelay));
+  } while (sleep_unless_stopped(stop_token, status ? kRenewalInterval : backoff.draw_delay()));
+}
+
+Status NodeRegistration::announce_node() {
+  if (relay_ != nullptr && relay_->is_following()) {
+    // The relay moves the liveness key to its own lease.
+    lease_id_ = 0;
+    return register_with_relay();
+  }
+  if (relay_ != nullptr) {
+    relay_->set_registration(std::nullopt);
+  }
+  // The lease in a rolled-back etcd must expire, because a restore waits for that.
+  NEARCUT_RETURN_IF_ERROR(catalog_.check_conflict());
+  return lease_id_ != 0 ? renew_liveness(etcd_, catalog_, record_.id, lease_id_) : publish_record();
+}
+
+Status NodeRegistration::check_record_ownership() const {
+  // A node that has started without etcd has not checked this yet.
+  NEARCUT_RETURN_IF_ERROR(check_live_releases(catalog_, membership_));
+  NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
+  if (const auto member = membership_.find_member(record_.id);
+      has_published_record_ && member && member->transport_address != record_.transport_address) {
+    return make_error(ErrorCode::already_exists, "a node at {} has taken over the id '{}'",
+                      format_address(member->transport_address), record_.id);
+  }
+  return {};
+}
+
+Status NodeRegistration::register_with_relay() {
+  if (!catalog_.is_synchronized()) {
+    return make_error(ErrorCode::unavailable, "the catalog (etcd) is unavailable");
+  }
+  // In this order, the checks cover the record that may be replaced.
+  const auto member = membership_.find_member(record_.id);
+  NEARCUT_RETURN_IF_ERROR(check_record_ownership());
+  has_published_record_ |= member && member->incarnation == record_.incarnation;
+  FollowerRegistration registration;
+  registration.set_node_id(record_.id);
+  registration.set_incarnation(record_.incarnation);
+  registration.set_record(serialize_node_record(record_));
+  registration.set_replaced_revision(member ? member->revision : 0);
+  relay_->set_registration(std::move(registration));
+  return {};
 }
 
 Status NodeRegistration::publish_record() {
@@ -119,14 +173,7 @@ Status NodeRegistration::publish_record() {
     return make_error(ErrorCode::unavailable, "the cached catalog lacks the last write of '{}'",
                       key);
   }
-  // A node that has started without etcd has not checked this yet.
-  NEARCUT_RETURN_IF_ERROR(check_live_releases(catalog_, membership_));
-  NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
-  if (const auto member = membership_.find_member(record_.id);
-      has_published_record_ && member && member->transport_address != record_.transport_address) {
-    return make_error(ErrorCode::already_exists, "a node at {} has taken over the id '{}'",
-                      format_address(member->transport_address), record_.id);
-  }
+  NEARCUT_RETURN_IF_ERROR(check_record_ownership());
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
   // The condition keeps an attempt that arrives late from replacing a newer record or lease.
   Transaction transaction{

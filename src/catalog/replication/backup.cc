@@ -26,7 +26,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kReplacedBranchPrefix = "restore/v1/branches/";
 
 /// An etcd that restarts extends all leases, also those of nodes that have stopped or refuse it.
-constexpr std::chrono::seconds kLeaseExpiryTimeout{8};
+constexpr std::chrono::seconds kLeaseExpiryTimeout{10};
 constexpr std::chrono::milliseconds kPollInterval{200};
 
 /// Returns whether the key is valid only in the etcd that holds it.

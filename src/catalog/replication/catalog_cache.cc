@@ -1,19 +1,19 @@
 #include "catalog/replication/catalog_cache.h"
 
 #include <algorithm>
-#include <random>
 
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/thread.h"
 #include "catalog/records/membership.h"
+#include "catalog/replication/catalog_changes.h"
 #include "catalog/replication/catalog_files.h"
+#include "catalog/replication/catalog_saver.h"
 #include "catalog/replication/catalog_summary.h"
 #include "catalog/replication/catalog_watch.h"
 #include "catalog/replication/publication.h"
 #include "catalog/replication/restore_writer.h"
-#include "disk/disk_file.h"
-#include "disk/disk_usage.h"
+#include "etcd/backoff.h"
 
 namespace nearcut {
 namespace {
@@ -21,15 +21,16 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kQuickRefreshTimeout{1000};
-constexpr milliseconds kRetryDelay{100};
-/// All nodes lose their watches together, and each then loads all keys, two of them per node. The
-/// loads are spread over a time that grows with the cluster, so that they do not overload etcd.
-constexpr milliseconds kReloadSpreadPerKey{4};
-constexpr milliseconds kMaxReloadSpread{8000};
-constexpr milliseconds kMinSnapshotInterval{250};
-constexpr milliseconds kMinLabelInterval{1000};
-constexpr std::size_t kMaxRecentWriteCount = 64;
-constexpr milliseconds kFileCheckInterval{5000};
+/// Outlasts an election. A node without a watch stays synchronized for at most this long.
+constexpr milliseconds kContactTimeout{3000};
+/// A refresh waits this long for the watch before it reads the changes itself.
+constexpr milliseconds kDeliveryTimeout{250};
+constexpr milliseconds kMaxWatchLag{5000};
+constexpr milliseconds kMinRetryDelay{100};
+constexpr milliseconds kMaxRetryDelay{500};
+/// Nodes lose their watches together, so their retries are spread by this much per node.
+constexpr milliseconds kRetrySpreadPerNode{8};
+constexpr std::size_t kMaxRecentWriteCount = 256;
 
 tl::unexpected<Error> make_conflict_error(std::string_view cause) {
   return make_error(
@@ -39,45 +40,38 @@ tl::unexpected<Error> make_conflict_error(std::string_view cause) {
       cause, kCatalogSnapshotFile);
 }
 
-using EntryMap = std::map<std::string, CatalogCache::Entry, std::less<>>;
-
-bool covers_publications(const PublicationChain& offered, const EntryMap& entries) {
-  const auto position = entries.find(kPublicationKey);
-  return position == entries.end() ||
-         offered.covers_publication(
-             PublicationChain::parse_entry(position->second.get()).get_last());
-}
-
-/// Returns whether `offered` may replace `entries`, whose revision is `revision`. It must keep
-/// their publications, and `entries` must have each of its records that is not newer.
-bool continues_entries(const CatalogSnapshot& offered, const EntryMap& entries,
-                       std::int64_t revision) {
-  const auto is_outdated = [&](const KeyValue& entry) {
-    const auto position = entries.find(entry.key);
-    return entry.mod_revision <= revision &&
-           (position == entries.end() || *position->second != entry);
+/// Returns whether `offered` may replace `known`. It must keep its publications, and `known` must
+/// have each of its records that is not newer.
+bool continues_state(const CatalogState& offered, const CatalogState& known) {
+  const auto parse_publications = [](const CatalogState& state) {
+    return PublicationChain::parse_entry(state.find_entry(kPublicationKey).get());
   };
-  return covers_publications(PublicationChain::find_in_entries(offered.entries), entries) &&
-         std::ranges::none_of(offered.entries, is_outdated);
+  return parse_publications(offered).covers_publication(parse_publications(known).get_last()) &&
+         offered.visit_changes(known, "", [&](const KeyValue*, const KeyValue* after) {
+           return after == nullptr || after->mod_revision > known.get_revision();
+         });
 }
 
-/// An exchanged disk counts as healthy until its next probe, and may belong to another cluster.
-Status write_to_attached_disk(Disk& disk, std::function<Status()> write) {
-  NEARCUT_RETURN_IF_ERROR(disk.confirm_identity());
-  return disk.run_request(DiskAccess::sync, std::move(write));
-}
-
-tl::unexpected<Error> make_fork_error(const CatalogSnapshot& offered) {
+tl::unexpected<Error> make_fork_error(const CatalogState& offered) {
   return make_error(ErrorCode::unavailable,
                     "the catalog at revision {} lacks writes that this node knows",
-                    offered.revision);
+                    offered.get_revision());
 }
 
 }  // namespace
 
 CatalogCache::CatalogCache(EtcdClient& etcd, CatalogCacheOptions options)
-    : etcd_(etcd), options_(std::move(options)) {
+    : etcd_(etcd), options_(std::move(options)), deletions_(std::make_unique<DeletionLog>()) {
   etcd_.set_write_fence(std::bind_front(&CatalogCache::fence_transaction, this));
+  if (options_.disks != nullptr) {
+    saver_ = std::make_unique<CatalogSaver>(
+        *options_.disks, std::bind_front(&CatalogCache::get_state, this),
+        [this](const std::filesystem::path& directory) {
+          const std::lock_guard lock(mutex_);
+          // An unverified label may be newer than the snapshot that the copy comes from.
+          return unverified_labels_.contains(directory) ? std::nullopt : std::optional(label_);
+        });
+  }
 }
 
 CatalogCache::~CatalogCache() {
@@ -88,17 +82,9 @@ CatalogCache::~CatalogCache() {
 Status CatalogCache::start() {
   NEARCUT_RETURN_IF_ERROR(load_entries());
   is_started_ = true;
-  watch_thread_ = std::jthread(std::bind_front(&CatalogCache::watch_changes, this));
-  if (options_.disks != nullptr) {
-    snapshot_thread_ = std::jthread(std::bind_front(&CatalogCache::save_snapshots, this));
-    for (const auto& disk : options_.disks->get_disks()) {
-      const auto add_label = std::bind_front(label_data_directory, disk->get_path(), get_label());
-      disk->set_attach_hook(add_label);
-      // A disk that fails here runs the hook when it is attached, or else save_labels() retries.
-      std::ignore = disk->run_request(DiskAccess::sync, add_label);
-      label_threads_.emplace_back(std::bind_front(&CatalogCache::save_labels, this),
-                                  std::ref(*disk));
-    }
+  synchronization_thread_ = std::jthread(std::bind_front(&CatalogCache::synchronize_state, this));
+  if (saver_) {
+    saver_->start();
   }
   return {};
 }
@@ -123,25 +109,26 @@ Status CatalogCache::load_entries() {
                                       .puts = {{key, generate_random_hex(16)}}}));
       }
     }
-    Status status = reload_entries({});
+    Status status = reload_state({});
     if (!status && !check_conflict()) {
       status.error().code = ErrorCode::failed_precondition;
     }
     return status;
   }
+  const CatalogState saved_state = *std::move(files.snapshot);
   {
     const std::lock_guard lock(update_mutex_);
-    replace_entries(*files.snapshot);
+    replace_state(saved_state);
   }
   const std::string saved_epoch = get_label().epoch;
-  std::ignore = reload_entries(kQuickRefreshTimeout);
+  std::ignore = reload_state(kQuickRefreshTimeout);
   if (const std::string epoch = get_label().epoch; epoch != saved_epoch) {
     const std::string name = fmt::format("{}{}", kPreviousSnapshotPrefix, epoch);
     log_warning("adopting the restored catalog; '{}' in the data directory keeps the previous one",
                 name);
-    if (Status status = write_snapshot_file(name, *std::move(files.snapshot)); !status) {
+    if (Status status = saver_->write_snapshot_file(name, saved_state); !status) {
       // That file may be the last copy of discarded writes.
-      if (has_discarding_restore(summarize_catalog(copy_snapshot()), saved_epoch)) {
+      if (has_discarding_restore(summarize_catalog(get_state()), saved_epoch)) {
         return status;
       }
       log_warning("continuing without the previous catalog, all of whose writes were restored: {}",
@@ -151,101 +138,59 @@ Status CatalogCache::load_entries() {
   return {};
 }
 
-Status CatalogCache::write_snapshot_file(std::string_view name, CatalogSnapshot snapshot) const {
-  const auto contents =
-      std::make_shared<const std::string>(serialize_catalog_snapshot(std::move(snapshot)));
-  const auto write_with = [&](const auto& write_file) {
-    return write_to_disk_with_space(*options_.disks, [&](Disk& disk) {
-      return write_to_attached_disk(disk, [write_file, path = disk.get_path() / name, contents] {
-        return write_file(path, *contents);
-      });
-    });
-  };
-  Status status = write_with([](const std::filesystem::path& path, std::string_view bytes) {
-    return write_file_atomically(path, bytes, kOwnerOnlyMode);
-  });
-  // No file is collected before the catalog is saved, so that must not need free space. A crash
-  // during this write leaves a file with a wrong checksum, which counts as absent.
-  return !status && status.error().code == ErrorCode::resource_exhausted
-             ? write_with(&overwrite_file)
-             : status;
-}
-
 void CatalogCache::stop() {
-  watch_thread_ = {};
-  snapshot_thread_ = {};
-  label_threads_.clear();
+  synchronization_thread_ = {};
+  if (saver_) {
+    saver_->stop();
+  }
   const std::lock_guard lock(update_mutex_);
   subscriptions_.clear();
 }
 
 CatalogCache::Entry CatalogCache::find_entry(std::string_view key) const {
-  const std::lock_guard lock(mutex_);
-  const auto position = entries_.find(key);
-  return position == entries_.end() ? nullptr : position->second;
+  return get_state().find_entry(key);
 }
 
 std::vector<CatalogCache::Entry> CatalogCache::list_entries(std::string_view prefix) const {
-  std::vector<Entry> entries;
-  const std::lock_guard lock(mutex_);
-  for (auto position = entries_.lower_bound(prefix);
-       position != entries_.end() && position->first.starts_with(prefix); ++position) {
-    entries.push_back(position->second);
-  }
-  return entries;
+  return get_state().list_entries(prefix);
 }
 
 std::int64_t CatalogCache::get_revision() const {
   const std::lock_guard lock(mutex_);
-  return revision_;
+  return state_.get_revision();
 }
 
 CatalogLabel CatalogCache::get_label() const {
   const std::lock_guard lock(mutex_);
-  return make_label();
+  return label_;
 }
 
-/// Requires `mutex_`.
-CatalogLabel CatalogCache::make_label() const {
-  return make_catalog_label(revision_, [this](std::string_view key) {
-    const auto position = entries_.find(key);
-    return position == entries_.end() ? nullptr : position->second.get();
-  });
-}
-
-CatalogSnapshot CatalogCache::copy_snapshot() const {
+CatalogState CatalogCache::get_state() const {
   const std::lock_guard lock(mutex_);
-  CatalogSnapshot snapshot{.revision = revision_};
-  for (const auto& [key, entry] : entries_) {
-    snapshot.entries.push_back(*entry);
-  }
-  return snapshot;
+  return state_;
 }
 
-Status CatalogCache::save_snapshot() {
-  const std::lock_guard save_lock(save_mutex_);
+CatalogChanges CatalogCache::list_changes(const CatalogChangesRequest& request) const {
   std::unique_lock lock(mutex_);
-  const std::uint64_t change_count = change_count_;
+  const CatalogState state = state_;
+  const DeletionLog deletions = deletions_->select_deletions(request.known_revision());
   lock.unlock();
-  if (change_count != saved_change_count_ && options_.disks != nullptr) {
-    NEARCUT_RETURN_IF_ERROR(write_snapshot_file(kCatalogSnapshotFile, copy_snapshot()));
-    saved_change_count_ = change_count;
-  }
-  return {};
+  return list_catalog_changes(state, deletions, request);
 }
 
-Status CatalogCache::adopt_snapshot(CatalogSnapshot snapshot) {
+Status CatalogCache::save_snapshot() { return saver_ ? saver_->save_snapshot() : Status{}; }
+
+Status CatalogCache::adopt_state(CatalogState state) {
   const std::lock_guard lock(update_mutex_);
   const CatalogLabel known = get_label();
-  const CatalogLabel offered = make_catalog_label(snapshot);
+  const CatalogLabel offered = state.get_label();
   if (offered.identity == known.identity && offered.epoch == known.epoch &&
-      snapshot.revision > get_revision()) {
+      state.get_revision() > get_revision()) {
     NEARCUT_RETURN_IF_ERROR(check_conflict());
-    if (const std::lock_guard entries_lock(mutex_);
-        !continues_entries(snapshot, entries_, revision_)) {
-      return make_fork_error(snapshot);
+    if (!continues_state(state, get_state())) {
+      return make_fork_error(state);
     }
-    replace_entries(std::move(snapshot));
+    replace_state(std::move(state));
   }
   return {};
 }
@@ -256,10 +201,13 @@ Status CatalogCache::check_conflict() const {
 }
 
 Result<bool> CatalogCache::shares_history(const std::string& write_id) {
-  if (const std::lock_guard lock(mutex_); recent_write_ids_.contains(write_id)) {
+  if (const std::lock_guard lock(mutex_); recent_writes_.contains(write_id)) {
     return true;
   }
-  NEARCUT_RETURN_IF_ERROR(refresh_quickly(kCatalogHeadKey));
+  NEARCUT_RETURN_IF_ERROR(refresh_quickly());
+  if (const std::lock_guard lock(mutex_); recent_writes_.contains(write_id)) {
+    return true;
+  }
   // A partition can hide the end of the watch, and with it a rollback, from the refresh.
   const std::string head_write_id = get_label().write_id;
   NEARCUT_ASSIGN_OR_RETURN(const bool has_head, has_write({}, head_write_id, kQuickRefreshTimeout));
@@ -277,13 +225,13 @@ Status CatalogCache::fence_transaction(Transaction& transaction) const {
       return make_error(ErrorCode::unavailable,
                         "the catalog (etcd) has been unavailable since this node started");
     }
-    fence_catalog_transaction(make_label(), transaction);
+    fence_catalog_transaction(label_, transaction);
   }
   return {};
 }
 
-Status CatalogCache::refresh_quickly(std::string_view prefix) {
-  return is_synchronized_ ? refresh(prefix, kQuickRefreshTimeout)
+Status CatalogCache::refresh_quickly() {
+  return is_synchronized_ ? refresh(kQuickRefreshTimeout)
                           : make_error(ErrorCode::unavailable, "the catalog (etcd) is unavailable");
 }
 
@@ -292,59 +240,81 @@ void CatalogCache::subscribe(std::string prefix, std::function<void()> on_change
   subscriptions_.push_back({std::move(prefix), std::move(on_change)});
 }
 
-Status CatalogCache::refresh(std::string_view prefix, std::optional<milliseconds> timeout) {
-  return record_contact(is_synchronized_ ? await_changes(prefix, timeout)
-                                         : reload_entries(timeout));
+Status CatalogCache::refresh(Timeout timeout) {
+  return record_contact(
+      needs_comparison() ? reload_state(timeout).and_then([&] { return await_last_write(timeout); })
+                         : await_last_write(timeout));
+}
+
+bool CatalogCache::is_following() const {
+  return options_.upstream != nullptr && options_.upstream->is_following();
+}
+
+/// Returns whether only compare_catalog() can make the cache synchronized.
+bool CatalogCache::needs_comparison() const {
+  const std::lock_guard lock(mutex_);
+  return !conflict_status_ || !unverified_labels_.empty() || has_unlabeled_data_;
 }
 
 Status CatalogCache::record_contact(Status status) {
-  if (!status && is_synchronized_.exchange(false)) {
+  if (status) {
+    is_synchronized_ = !needs_comparison();
+  } else if (is_synchronized_.exchange(false)) {
     log_warning("serving from the cached catalog: {}", status.error().message);
   }
   return status;
 }
 
-/// Asks etcd what has changed below `prefix`. The watch has usually delivered that, or does so at
-/// once; otherwise all keys are loaded.
-Status CatalogCache::await_changes(std::string_view prefix, std::optional<milliseconds> timeout) {
-  // A rollback restarts etcd, which ends the watch.
-  if (!is_watching_) {
-    NEARCUT_ASSIGN_OR_RETURN(const bool is_included, has_write({}, get_label().write_id, timeout));
-    if (!is_included) {
-      return reload_entries(timeout);
+/// Reads the id of etcd's last write. The watch has usually delivered that write, or does so at
+/// once.
+Status CatalogCache::await_last_write(Timeout timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout.value_or(EtcdOptions().timeout);
+  const CatalogLabel known = get_label();
+  NEARCUT_ASSIGN_OR_RETURN(const auto head, etcd_.get_key(kCatalogHeadKey, timeout));
+  if (!head || (!known.write_id.empty() && head->mod_revision < known.revision)) {
+    return reload_from_etcd(timeout);
+  }
+  const auto wait_for_head = [&](Clock::time_point time) {
+    std::unique_lock lock(mutex_);
+    return state_changed_.wait_until(lock, time,
+                                     [&] { return state_.get_revision() >= head->mod_revision; });
+  };
+  const auto get_wait_time = [&] { return std::min(Clock::now() + kDeliveryTimeout, deadline); };
+  for (Clock::time_point time = is_watching_ ? get_wait_time() : Clock::now(); !wait_for_head(time);
+       time = get_wait_time()) {
+    // Loads from etcd by all followers of a slow relay would make etcd slow too.
+    if (!is_following() && !is_reloading_.exchange(true)) {
+      watch_deadline_ = std::min(watch_deadline_.load(), Clock::now() + kMaxWatchLag);
+      Status status = reload_from_etcd(timeout);
+      is_reloading_ = false;
+      return status;
+    }
+    if (Clock::now() >= deadline) {
+      return make_error(ErrorCode::unavailable,
+                        "the catalog (etcd) is at revision {}, which has not reached this node",
+                        head->mod_revision);
     }
   }
-  const std::int64_t known_revision = get_revision();
-  NEARCUT_ASSIGN_OR_RETURN(const RangeResult changes,
-                           etcd_.get_prefix(prefix, {.is_keys_only = true,
-                                                     .min_mod_revision = known_revision + 1,
-                                                     .timeout = timeout}));
-  std::int64_t last_put_revision = 0;
-  for (const KeyValue& entry : changes.entries) {
-    last_put_revision = std::max(last_put_revision, entry.mod_revision);
-  }
-  // A copy that has every put has every deletion too if it has no extra keys.
-  const auto is_current = [&] {
-    return revision_ >= changes.revision ||
-           (revision_ >= last_put_revision && count_entries(prefix) == changes.key_count);
-  };
-  std::unique_lock lock(mutex_);
-  const bool is_delivered = entries_changed_.wait_for(lock, kRetryDelay, is_current);
-  lock.unlock();
-  if (!is_delivered || changes.revision < known_revision) {
-    return reload_entries(timeout);
-  }
   // Waits until the subscribers have seen the changes too.
-  const std::lock_guard update_lock(update_mutex_);
-  return {};
-}
-
-/// Requires `mutex_`.
-std::int64_t CatalogCache::count_entries(std::string_view prefix) const {
-  const auto begin = entries_.lower_bound(prefix);
-  return std::distance(begin, std::find_if_not(begin, entries_.end(), [&](const auto& item) {
-                         return item.first.starts_with(prefix);
-                       }));
+  std::unique_lock update_lock(update_mutex_);
+  std::unique_lock lock(mutex_);
+  const auto write = recent_writes_.find(head->value);
+  if (write != recent_writes_.end() && write->second == head->mod_revision) {
+    return {};
+  }
+  // The copy has skipped that write, unless it is on another branch.
+  const CatalogLabel current = label_;
+  lock.unlock();
+  update_lock.unlock();
+  if (!current.write_id.empty() && current.revision > head->mod_revision) {
+    NEARCUT_ASSIGN_OR_RETURN(
+        const auto entry,
+        etcd_.get_key(std::string(kCatalogHistoryPrefix) + current.write_id, timeout));
+    if (entry && entry->mod_revision == current.revision) {
+      return {};
+    }
+  }
+  return reload_from_etcd(timeout);
 }
 
 Result<bool> CatalogCache::has_write(std::string_view head_write_id, std::string_view write_id,
@@ -389,26 +359,24 @@ Status CatalogCache::compare_label(const CatalogLabel& known, const CatalogLabel
 }
 
 /// Like compare_label(), for all that this node knew before it requested `offered`.
-Status CatalogCache::compare_catalog(const CatalogLabel& known, std::int64_t known_revision,
-                                     const CatalogSnapshot& offered,
-                                     std::optional<milliseconds> timeout) {
-  const CatalogLabel offered_label = make_catalog_label(offered);
+Status CatalogCache::compare_catalog(const CatalogState& known, const CatalogState& offered,
+                                     Timeout timeout) {
+  const CatalogLabel known_label = known.get_label();
+  const CatalogLabel offered_label = offered.get_label();
   std::unique_lock lock(mutex_);
   const auto disk_labels = unverified_labels_;
   const bool has_unlabeled_data = has_unlabeled_data_;
   lock.unlock();
   for (const auto& [directory, label] : disk_labels) {
-    if (label != known) {
+    if (label != known_label) {
       NEARCUT_RETURN_IF_ERROR(compare_label(label, offered_label, timeout));
     }
   }
-  if (has_unlabeled_data &&
-      std::ranges::count(offered.entries, get_node_record_key(options_.node_id), &KeyValue::key) ==
-          0) {
+  if (has_unlabeled_data && !offered.find_entry(get_node_record_key(options_.node_id))) {
     return make_conflict_error(
         "the data directories are in use, but it has no record of this node");
   }
-  if (known.identity.empty()) {
+  if (known_label.identity.empty()) {
     if (offered_label.identity.empty()) {
       return make_error(
           ErrorCode::unavailable,
@@ -416,9 +384,10 @@ Status CatalogCache::compare_catalog(const CatalogLabel& known, std::int64_t kno
     }
     return {};
   }
-  NEARCUT_RETURN_IF_ERROR(compare_label(known, offered_label, timeout));
-  if (offered_label.epoch != known.epoch) {
-    if (lacks_client_writes(summarize_catalog(offered), summarize_catalog(copy_snapshot()))) {
+  NEARCUT_RETURN_IF_ERROR(compare_label(known_label, offered_label, timeout));
+  const CatalogState current = get_state();
+  if (offered_label.epoch != known_label.epoch) {
+    if (lacks_client_writes(summarize_catalog(offered), summarize_catalog(current))) {
       return make_conflict_error("it was restored from a file that lacks writes of this node");
     }
     if (!is_started_) {
@@ -431,22 +400,25 @@ Status CatalogCache::compare_catalog(const CatalogLabel& known, std::int64_t kno
                       "the catalog was restored; this node adopts it when it restarts");
   }
   // Covers the changes without a write id.
-  lock.lock();
-  if (offered.revision < known_revision ||
-      (offered.revision >= revision_ && !continues_entries(offered, entries_, revision_))) {
+  if (offered.get_revision() < known.get_revision() ||
+      (offered.get_revision() >= current.get_revision() && !continues_state(offered, current))) {
     return make_conflict_error(
-        fmt::format("it was rolled back to before revision {}", known_revision));
+        fmt::format("it was rolled back to before revision {}", known.get_revision()));
   }
   return {};
 }
 
-Status CatalogCache::reload_entries(std::optional<milliseconds> timeout) {
-  const CatalogLabel known_label = get_label();
-  const std::int64_t known_revision = get_revision();
-  NEARCUT_ASSIGN_OR_RETURN(RangeResult range,
-                           etcd_.get_prefix(kCatalogPrefix, {.timeout = timeout}));
-  CatalogSnapshot offered{range.revision, std::move(range.entries)};
-  Status status = compare_catalog(known_label, known_revision, offered, timeout);
+Status CatalogCache::reload_state(Timeout timeout) {
+  std::string session_id;
+  return is_following() ? load_from_upstream(session_id, timeout, [] { return false; })
+                        : reload_from_etcd(timeout);
+}
+
+Status CatalogCache::reload_from_etcd(Timeout timeout) {
+  const CatalogState known = get_state();
+  NEARCUT_ASSIGN_OR_RETURN(CatalogState offered,
+                           read_catalog_state(etcd_, known, /*revision=*/0, timeout));
+  Status status = compare_catalog(known, offered, timeout);
   if (!status && status.error().code == ErrorCode::failed_precondition) {
     status.error().code = ErrorCode::unavailable;
     const std::lock_guard lock(mutex_);
@@ -456,186 +428,188 @@ Status CatalogCache::reload_entries(std::optional<milliseconds> timeout) {
     conflict_status_ = status;
   }
   NEARCUT_RETURN_IF_ERROR(status);
-
-  const std::lock_guard update_lock(update_mutex_);
-  // The revisions of a restored catalog may be lower.
-  if (offered.revision >= get_revision() || !is_started_) {
-    // The copy may have changed since it was compared.
-    if (const std::lock_guard lock(mutex_);
-        is_started_ && !continues_entries(offered, entries_, revision_)) {
-      return make_fork_error(offered);
-    }
-    replace_entries(std::move(offered));
-  }
+  NEARCUT_RETURN_IF_ERROR(accept_compared_state(std::move(offered)));
   const std::lock_guard lock(mutex_);
   conflict_status_ = {};
-  unverified_labels_.clear();
-  has_unlabeled_data_ = false;
   is_synchronized_ = true;
-  entries_changed_.notify_all();
   return {};
 }
 
-/// Requires `update_mutex_`. The entries of `snapshot` are sorted by key.
-void CatalogCache::replace_entries(CatalogSnapshot snapshot) {
-  std::vector<WatchEvent> events;
-  for (const Entry& entry : list_entries(kCatalogPrefix)) {
-    if (!std::ranges::binary_search(snapshot.entries, entry->key, {}, &KeyValue::key)) {
-      events.push_back({*entry, /*is_deleted=*/true});
-    }
+/// `session_id` is that of the upstream session with which the copy has been compared, or empty.
+/// Only etcd's own state decides that there is a conflict.
+Status CatalogCache::load_from_upstream(std::string& session_id, Timeout timeout,
+                                        const std::function<bool()>& is_cancelled) {
+  const CatalogState known = get_state();
+  NEARCUT_ASSIGN_OR_RETURN(
+      UpstreamState upstream,
+      options_.upstream->fetch_state(known, is_synchronized_ ? session_id : "",
+                                     timeout.value_or(kContactTimeout), is_cancelled));
+  if (upstream.session_id == session_id) {
+    return !upstream.state || apply_later_state(*upstream.state) ? Status{}
+                                                                 : make_fork_error(*upstream.state);
   }
-  for (KeyValue& entry : snapshot.entries) {
-    if (const Entry known_entry = find_entry(entry.key); !known_entry || *known_entry != entry) {
-      events.push_back({std::move(entry)});
-    }
+  Status status;
+  if (!upstream.state) {
+    status = needs_comparison() ? reload_from_etcd(timeout) : await_last_write(timeout);
+  } else if (status = compare_catalog(known, *upstream.state, timeout); status) {
+    status = accept_compared_state(*std::move(upstream.state));
+  } else if (status.error().code == ErrorCode::failed_precondition) {
+    status = reload_from_etcd(timeout);
   }
-  was_replaced_ = true;
-  apply_events(std::move(events), snapshot.revision);
+  NEARCUT_RETURN_IF_ERROR(status);
+  session_id = upstream.session_id;
+  ++watch_count_;
+  return record_contact({});
 }
 
-/// Requires `update_mutex_`.
-void CatalogCache::apply_events(std::vector<WatchEvent> events, std::int64_t revision) {
-  std::vector<const Subscription*> affected_subscriptions;
-  for (const Subscription& subscription : subscriptions_) {
-    if (std::ranges::any_of(events, [&](const WatchEvent& event) {
-          return event.entry.key.starts_with(subscription.prefix);
-        })) {
-      affected_subscriptions.push_back(&subscription);
-    }
-  }
-  {
-    const std::lock_guard lock(mutex_);
-    for (auto& [entry, is_deleted] : events) {
-      if (is_deleted) {
-        entries_.erase(entry.key);
-      } else {
-        if (entry.key == kCatalogHeadKey && recent_write_ids_.insert(entry.value).second &&
-            recent_write_ids_.size() > kMaxRecentWriteCount) {
-          recent_write_ids_.erase(recent_write_ids_.begin());
-        }
-        Entry& stored_entry = entries_[entry.key];
-        stored_entry = std::make_shared<KeyValue>(std::move(entry));
-      }
-    }
-    revision_ = revision;
-    change_count_ += events.empty() ? 0 : 1;
-  }
-  for (const Subscription* subscription : affected_subscriptions) {
-    subscription->on_change();
-  }
-  entries_changed_.notify_all();
-}
-
-bool CatalogCache::apply_watched_state(const CatalogSnapshot& state,
-                                       std::vector<WatchEvent> events) {
+Status CatalogCache::accept_compared_state(CatalogState offered) {
   const std::lock_guard update_lock(update_mutex_);
-  std::unique_lock lock(mutex_);
-  if (state.revision <= revision_) {
+  // The revisions of a restored catalog may be lower.
+  if (offered.get_revision() >= get_revision() || !is_started_) {
+    // The copy may have changed since it was compared.
+    if (is_started_ && !continues_state(offered, get_state())) {
+      return make_fork_error(offered);
+    }
+    replace_state(std::move(offered));
+  }
+  const std::lock_guard lock(mutex_);
+  has_unlabeled_data_ = false;
+  if (!std::exchange(unverified_labels_, {}).empty()) {
+    saver_->request_save();
+  }
+  return {};
+}
+
+/// Applies a state from a source that was compared with the copy. Returns false if it must be
+/// compared again.
+bool CatalogCache::apply_later_state(const CatalogState& state) {
+  const std::lock_guard update_lock(update_mutex_);
+  const CatalogState known = get_state();
+  if (state.get_revision() <= known.get_revision()) {
     return true;
   }
-  // Keys from another source may belong to another branch, so only a whole state replaces them.
-  const bool has_previous_state = !was_replaced_;
-  const bool is_restore = std::ranges::any_of(
-      events, [](const WatchEvent& event) { return event.entry.key == kCatalogIdentityKey; });
-  if (is_restore ||
-      !(has_previous_state
-            ? covers_publications(PublicationChain::find_in_entries(state.entries), entries_)
-            : continues_entries(state, entries_, revision_))) {
+  // Keys from another node may belong to another branch.
+  if (state.has_changes(known, kCatalogIdentityKey) || !continues_state(state, known)) {
     is_synchronized_ = false;
     return false;
   }
-  lock.unlock();
-  if (has_previous_state) {
-    apply_events(std::move(events), state.revision);
-  } else {
-    replace_entries(state);
-    was_replaced_ = false;
-  }
+  replace_state(state);
   return true;
 }
 
-void CatalogCache::watch_changes(const std::stop_token& stop_token) {
-  set_thread_name("catalog-watch");
-  const CatalogWatchHandlers handlers{
-      .on_verified = [this] { is_watching_ = true; },
-      .on_change = std::bind_front(&CatalogCache::apply_watched_state, this),
-      .is_cancelled = [&] { return stop_token.stop_requested() || !is_synchronized_; }};
-  const auto try_watch = [&] {
-    const bool was_verified = is_synchronized_ && watch_catalog(etcd_, copy_snapshot(), handlers);
-    is_watching_ = false;
-    return was_verified;
-  };
-  const auto draw_reload_delay = [this] {
+/// Requires `update_mutex_`.
+void CatalogCache::replace_state(CatalogState state) {
+  const CatalogState earlier = get_state();
+  const CatalogLabel label = state.get_label();
+  DeletionLog deletions;
+  if (earlier.get_key_count() > 0) {
+    deletions.record_deletions(earlier, state);
+  }
+  {
     const std::lock_guard lock(mutex_);
-    const auto spread = std::min(kReloadSpreadPerKey * std::ssize(entries_), kMaxReloadSpread);
-    return kRetryDelay + milliseconds(std::random_device()() % (spread.count() + 1));
-  };
-  do {
-    // Loading all keys advances the revision, which etcd may have compacted meanwhile.
-    if (!try_watch() && record_contact(reload_entries({}))) {
-      try_watch();
+    state_ = state;
+    label_ = label;
+    deletions_->append_log(std::move(deletions));
+    if (!label.write_id.empty()) {
+      recent_writes_[label.write_id] = label.revision;
     }
-  } while (sleep_unless_stopped(stop_token, draw_reload_delay()));
-}
-
-void CatalogCache::save_snapshots(const std::stop_token& stop_token) {
-  set_thread_name("catalog-save");
-  std::unique_lock lock(mutex_);
-  std::uint64_t change_count = 0;
-  std::uint64_t saved_disk_epoch = 0;
-  Status status;
-  for (bool is_stopping = false; !is_stopping;) {
-    entries_changed_.wait_for(lock, stop_token, kFileCheckInterval,
-                              [&] { return change_count_ != change_count; });
-    is_stopping = stop_token.stop_requested();
-    change_count = change_count_;
-    lock.unlock();
-    const std::uint64_t disk_epoch = options_.disks->get_epoch();
-    const auto has_snapshot = [](Disk* disk) {
-      return find_file_version(*disk, disk->get_path() / kCatalogSnapshotFile).has_value();
-    };
-    if (std::exchange(saved_disk_epoch, disk_epoch) != disk_epoch ||
-        std::ranges::none_of(options_.disks->list_healthy_disks(), has_snapshot)) {
-      const std::lock_guard save_lock(save_mutex_);
-      saved_change_count_ = 0;
+    if (recent_writes_.size() > kMaxRecentWriteCount) {
+      recent_writes_.erase(recent_writes_.begin());
     }
-    if (std::exchange(status, save_snapshot()) && !status) {
-      log_warning("cannot save the cached catalog: {}", status.error().message);
+  }
+  for (const Subscription& subscription : subscriptions_) {
+    if (state.has_changes(earlier, subscription.prefix)) {
+      subscription.on_change();
     }
-    sleep_unless_stopped(stop_token, kMinSnapshotInterval);
-    lock.lock();
+  }
+  state_changed_.notify_all();
+  if (saver_) {
+    saver_->request_save();
   }
 }
 
-void CatalogCache::save_labels(const std::stop_token& stop_token, Disk& disk) {
-  set_thread_name("catalog-label");
-  std::unique_lock lock(mutex_);
-  CatalogLabel label;
-  const std::filesystem::path path = disk.get_path() / kCatalogLabelFile;
-  // An unverified label may be newer than the snapshot that the copy comes from.
-  const auto is_verified = [&] { return !unverified_labels_.contains(disk.get_path()); };
-  Status status;
-  for (bool is_stopping = false; !is_stopping;) {
-    const bool is_outdated = entries_changed_.wait_for(lock, stop_token, kFileCheckInterval, [&] {
-      return is_verified() && make_label() != label;
+void CatalogCache::synchronize_state(const std::stop_token& stop_token) {
+  set_thread_name("catalog-watch");
+  Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
+  milliseconds spread{};
+  do {
+    if (is_following() ? follow_upstream(stop_token) : watch_etcd(stop_token)) {
+      backoff.reset_delay();
+    } else {
+      backoff.increase_delay();
+    }
+    spread = is_following() || !options_.count_etcd_clients
+                 ? milliseconds(0)
+                 : kRetrySpreadPerNode * options_.count_etcd_clients();
+  } while (sleep_unless_stopped(stop_token, backoff.draw_delay() + draw_jitter(spread)));
+}
+
+/// Returns, at the first failure, whether the upstream node has answered before.
+bool CatalogCache::follow_upstream(const std::stop_token& stop_token) {
+  std::string session_id;
+  bool has_succeeded = false;
+  while (!stop_token.stop_requested() && is_following()) {
+    const bool was_synchronized = is_synchronized_;
+    const Status status = load_from_upstream(session_id, {}, [&] {
+      return stop_token.stop_requested() || is_synchronized_ != was_synchronized;
     });
-    is_stopping = stop_token.stop_requested();
-    if (!is_verified()) {
+    if (!status && status.error().code == ErrorCode::cancelled) {
       continue;
     }
-    label = make_label();
-    lock.unlock();
-    disk.set_attach_hook(std::bind_front(label_data_directory, disk.get_path(), label));
-    // The disk may have been emptied, or have recovered from a failure.
-    if (is_outdated || !status || !find_file_version(disk, path)) {
-      const auto write_label = std::bind_front(write_catalog_label, path, label);
-      if (std::exchange(status, write_to_attached_disk(disk, write_label)) && !status) {
-        log_warning("cannot save the catalog's label: {}", status.error().message);
-      }
+    // The first failure may be that of one relay, whose successor answers at once.
+    if (!status && has_succeeded) {
+      break;
     }
-    sleep_unless_stopped(stop_token, kMinLabelInterval);
-    lock.lock();
+    if (!record_contact(status)) {
+      break;
+    }
+    has_succeeded = true;
   }
+  return has_succeeded;
+}
+
+/// Continues from the copy's revision if etcd still has it. Returns whether a watch was verified.
+bool CatalogCache::watch_etcd(const std::stop_token& stop_token) {
+  if (!needs_comparison()) {
+    // The read also selects a member that answers.
+    const auto head =
+        etcd_.get_key(kCatalogHeadKey, is_synchronized_ ? kContactTimeout : Timeout());
+    if (!head) {
+      std::ignore = record_contact(tl::make_unexpected(head.error()));
+      return false;
+    }
+    if (try_watch(stop_token)) {
+      return true;
+    }
+  }
+  // This load advances the revision, which etcd may have compacted meanwhile.
+  return record_contact(reload_from_etcd({})) && try_watch(stop_token);
+}
+
+bool CatalogCache::try_watch(const std::stop_token& stop_token) {
+  bool has_continued = true;
+  watch_deadline_ = Clock::time_point::max();
+  const auto is_cancelled = [&] {
+    // A failed refresh ends no watch, whose replacement would cost etcd more.
+    if (is_watching_ && !is_synchronized_ && check_conflict()) {
+      std::ignore = record_contact(etcd_.get_key(kCatalogHeadKey).map([](const auto&) {}));
+    }
+    return stop_token.stop_requested() || is_following() || !check_conflict() ||
+           Clock::now() > watch_deadline_.load();
+  };
+  const auto record_verification = [this] {
+    ++watch_count_;
+    is_watching_ = true;
+    std::ignore = record_contact({});
+  };
+  const auto apply_state = [&](const CatalogState& state) {
+    watch_deadline_ = Clock::time_point::max();
+    return has_continued = apply_later_state(state);
+  };
+  const bool was_verified =
+      watch_catalog(etcd_, get_state(), {record_verification, apply_state, is_cancelled});
+  is_watching_ = false;
+  return was_verified && has_continued;
 }
 
 }  // namespace nearcut

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "disk/disk_file.h"
 
 namespace nearcut {
 namespace {
@@ -34,17 +35,10 @@ bool has_stored_data(const std::unique_ptr<Disk>& disk) {
   return disk->run_request(DiskAccess::read, find_data).value_or(false);
 }
 
-template <typename T>
-Result<std::optional<T>> read_if_readable(Disk& disk, std::string_view name,
-                                          Result<T> (*read_contents)(const fs::path&)) {
-  return skip_unreadable_file(
-      disk.run_request(DiskAccess::read, std::bind_front(read_contents, disk.get_path() / name)));
-}
-
-bool is_newer_snapshot(const CatalogSnapshot& snapshot, const CatalogSnapshot& other) {
-  const std::string epoch = make_catalog_label(snapshot).epoch;
-  const std::string other_epoch = make_catalog_label(other).epoch;
-  return epoch == other_epoch ? snapshot.revision > other.revision
+bool is_newer_snapshot(const CatalogState& snapshot, const CatalogState& other) {
+  const std::string epoch = snapshot.get_label().epoch;
+  const std::string other_epoch = other.get_label().epoch;
+  return epoch == other_epoch ? snapshot.get_revision() > other.get_revision()
                               : is_later_epoch(epoch, other_epoch);
 }
 
@@ -53,17 +47,24 @@ bool is_newer_snapshot(const CatalogSnapshot& snapshot, const CatalogSnapshot& o
 Result<CatalogFiles> read_catalog_files(const DiskSet& disks) {
   CatalogFiles files;
   for (const auto& disk : disks.get_disks()) {
-    NEARCUT_ASSIGN_OR_RETURN(auto snapshot,
-                             read_if_readable(*disk, kCatalogSnapshotFile, read_catalog_snapshot));
+    // Parsing a large catalog takes long, so it is no part of the disk's request.
+    const auto parse_contents = [&](const std::string& contents) {
+      return parse_snapshot_file(contents, (disk->get_path() / kCatalogSnapshotFile).string());
+    };
+    NEARCUT_ASSIGN_OR_RETURN(
+        auto snapshot,
+        skip_unreadable_file(
+            read_file(*disk, disk->get_path() / kCatalogSnapshotFile).and_then(parse_contents)));
     if (snapshot && (!files.snapshot || is_newer_snapshot(*snapshot, *files.snapshot))) {
       files.snapshot = std::move(snapshot);
     }
   }
-  std::string identity = files.snapshot ? make_catalog_label(*files.snapshot).identity : "";
+  std::string identity = files.snapshot ? files.snapshot->get_label().identity : "";
   Status version_status;
   for (const auto& disk : disks.get_disks()) {
     const fs::path& directory = disk->get_path();
-    const auto result = read_if_readable(*disk, kCatalogLabelFile, read_catalog_label);
+    const auto result = skip_unreadable_file(disk->run_request(
+        DiskAccess::read, std::bind_front(read_catalog_label, directory / kCatalogLabelFile)));
     if (!result) {
       version_status = tl::make_unexpected(result.error());
     }

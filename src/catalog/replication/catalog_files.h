@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "catalog/replication/snapshot_file.h"
 #include "disk/disk_set.h"
 #include "etcd/catalog_label.h"
 
@@ -18,7 +19,7 @@ inline constexpr std::string_view kPreviousSnapshotPrefix = "catalog.snapshot.be
 /// What the data directories of one node record of the catalog.
 struct CatalogFiles {
   /// The newest one.
-  std::optional<CatalogSnapshot> snapshot;
+  std::optional<CatalogState> snapshot;
   /// By data directory.
   std::map<std::filesystem::path, CatalogLabel> labels;
   /// Whether the node has served some catalog, although no intact file names it.

@@ -63,9 +63,14 @@ bool has_discard_flag(const CatalogSnapshot& origin) {
 }  // namespace
 
 CatalogSnapshot summarize_catalog(const CatalogSnapshot& snapshot) {
-  CatalogSnapshot summary{.revision = snapshot.revision};
+  return summarize_catalog(CatalogState(snapshot));
+}
+
+CatalogSnapshot summarize_catalog(const CatalogState& state) {
+  CatalogSnapshot summary{.revision = state.get_revision()};
   std::string digest;
-  for (const KeyValue& entry : snapshot.entries) {
+  state.visit_entries({}, [&](const CatalogState::Entry& shared_entry) {
+    const KeyValue& entry = *shared_entry;
     if (std::ranges::count(kSummaryKeys, entry.key) > 0 || entry.key.starts_with(kOriginPrefix)) {
       summary.entries.push_back(entry);
     } else if (entry.key == get_placement_key()) {
@@ -75,7 +80,8 @@ CatalogSnapshot summarize_catalog(const CatalogSnapshot& snapshot) {
       const std::string text = fmt::format("{} {} {}", digest, entry.key, record);
       digest = compute_sha256(as_byte_span(text));
     }
-  }
+    return true;
+  });
   summary.entries.push_back({std::string(kDigestKey), digest});
   return summary;
 }

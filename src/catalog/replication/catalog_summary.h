@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "etcd/snapshot.h"
+#include "catalog/replication/catalog_state.h"
 
 namespace nearcut {
 
@@ -17,6 +17,7 @@ inline constexpr std::string_view kRefusedSummaryPrefix = "refusals/v1/summaries
 /// Begins the tags that a restore gives to retired versions.
 inline constexpr std::string_view kRestoreTagPrefix = "catalog-restore-";
 
+[[nodiscard]] CatalogSnapshot summarize_catalog(const CatalogState& state);
 [[nodiscard]] CatalogSnapshot summarize_catalog(const CatalogSnapshot& snapshot);
 
 /// Returns the catalog entry which records that `epoch` began with the state of the summary

@@ -28,10 +28,10 @@ TEST(PublicationTest, CacheAdoptsNoCopyOfAnotherBranch) {
   CatalogCache cache(etcd, {});
   const CatalogSnapshot ancestor = append_publication({}, 1);
   const CatalogSnapshot known = append_publication(ancestor, 2);
-  ASSERT_TRUE(cache.adopt_snapshot(known));
+  ASSERT_TRUE(cache.adopt_state(CatalogState(known)));
 
-  EXPECT_FALSE(cache.adopt_snapshot(append_publication(ancestor, 9)));
-  EXPECT_TRUE(cache.adopt_snapshot(append_publication(known, 3)));
+  EXPECT_FALSE(cache.adopt_state(CatalogState(append_publication(ancestor, 9))));
+  EXPECT_TRUE(cache.adopt_state(CatalogState(append_publication(known, 3))));
   EXPECT_EQ(cache.get_revision(), 3);
 }
 

@@ -82,6 +82,9 @@ std::string format_node_config(const Inventory& inventory, const InventoryNode& 
   settings.insert(inventory.settings.begin(), inventory.settings.end());
   settings.emplace("tls", "true");
   settings.emplace("rack", format_json(node.rack));
+  if (const auto relays = inventory.select_catalog_relays(); !relays.empty()) {
+    settings.emplace("catalog_relays", format_json(relays));
+  }
   return format_settings(
              {{"id", format_json(node.id)},
               {"role", format_json(node.role)},

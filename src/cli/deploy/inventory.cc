@@ -127,6 +127,33 @@ std::vector<std::string> Inventory::list_http_urls(std::string_view role) const 
   return urls;
 }
 
+std::vector<std::string> Inventory::select_catalog_relays() const {
+  constexpr std::size_t kRelayCount = 8;
+  std::vector<const InventoryNode*> candidates;
+  for (const InventoryNode& node : nodes) {
+    if (!node.is_metadata()) {
+      candidates.push_back(&node);
+    }
+  }
+  if (candidates.size() <= 2 * kRelayCount) {
+    return {};
+  }
+  std::map<std::string, int> counts_by_role;
+  std::map<std::string, int> counts_by_rack;
+  std::vector<std::string> relays;
+  while (relays.size() < kRelayCount) {
+    const auto best = std::ranges::min_element(candidates, {}, [&](const InventoryNode* node) {
+      return std::pair(counts_by_role[node->role], counts_by_rack[node->rack]);
+    });
+    const InventoryNode& node = **best;
+    ++counts_by_role[node.role];
+    ++counts_by_rack[node.rack];
+    relays.push_back(fmt::format("{}@{}", node.id, format_address(node.transport_address)));
+    candidates.erase(best);
+  }
+  return relays;
+}
+
 std::string get_peer_url(const InventoryNode& node) {
   return "https://" + format_address(node.transport_address);
 }

@@ -49,6 +49,9 @@ struct Inventory {
   [[nodiscard]] bool is_tls_enabled() const;
   [[nodiscard]] std::string get_http_url(const InventoryNode& node) const;
   [[nodiscard]] std::vector<std::string> list_http_urls(std::string_view role) const;
+  /// Returns the setting `catalog_relays`: storage and compute nodes in as many racks as possible,
+  /// or none for a small cluster. It prefers earlier nodes, so that adding one rarely changes it.
+  [[nodiscard]] std::vector<std::string> select_catalog_relays() const;
 };
 
 [[nodiscard]] std::string get_peer_url(const InventoryNode& node);
