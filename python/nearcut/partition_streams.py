@@ -151,13 +151,15 @@ class PartitionStreams:
     ) -> Iterator[ResultBuffer]:
         query_try = reader.query_try
         index = query_try.request.body["partition"]
+        transfer = self.table.transfers[index]
         try:
             if isinstance(event, Exception):
                 raise event
             reader.credit.release()
             for frame in event:
                 if buffer := query_try.accept_frame(frame):
-                    self.table.transfers[index].value_bytes += buffer.data.nbytes
+                    transfer.value_bytes += buffer.data.nbytes
+                    transfer.transferred_bytes += frame.transferred_bytes
                     yield buffer
         except REQUEST_ERRORS as error:
             self._handle_failure(index, query_try, error)

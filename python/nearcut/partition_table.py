@@ -20,6 +20,7 @@ MIN_RATE_GAIN = 1.25
 MAX_BLOCKED_FRACTION = 0.5
 SLOW_RATE_FACTOR = 3
 MIN_MOVE_AGE_SECONDS = 2
+MIN_RELATIVE_MOVE_AGE = 3
 MOVE_COST_SECONDS = 1
 MIN_COMPARED_BYTES_PER_SECOND = 1e6
 
@@ -37,6 +38,7 @@ class Transfer:
     gateway_index: int
     start_time: float
     value_bytes: int = 0
+    transferred_bytes: int = 0
     # The time in which the connection waited for the client itself.
     blocked_seconds: float = 0
 
@@ -51,6 +53,7 @@ class GatewayState:
 class Totals(NamedTuple):
     completed_fraction: float = 0
     value_bytes: float = 0
+    transferred_bytes: float = 0
     connection_seconds: float = 0
     blocked_seconds: float = 0
 
@@ -75,6 +78,7 @@ class PartitionTable:
             index for index, value in enumerate(self._fractions) if value < 1
         }
         self._move_counts = [0] * layout.partition_count
+        self._completed_durations: list[float] = []
         self.transfers: dict[int, Transfer] = {}
         self._ended_totals = self._earlier_rates = Totals()
         self._sample = Totals(self.get_completed_fraction())
@@ -106,6 +110,7 @@ class PartitionTable:
         if ending == Ending.COMPLETED:
             gateway.avoided_until = -math.inf
             self._fractions[index] = 1
+            self._completed_durations.append(now - transfer.start_time)
             self.unfinished_indices.remove(index)
         else:
             seconds = (
@@ -148,24 +153,33 @@ class PartitionTable:
         self._sample, self._sample_time = totals, now
         if rates.blocked_seconds < MAX_BLOCKED_FRACTION * rates.connection_seconds and (
             rates.completed_fraction > MIN_RATE_GAIN * self._earlier_rates.completed_fraction
-            or rates.value_bytes > MIN_RATE_GAIN * self._earlier_rates.value_bytes
+            or rates.transferred_bytes > MIN_RATE_GAIN * self._earlier_rates.transferred_bytes
         ):
             self._earlier_rates = rates
             self._connection_limit = min(2 * self._connection_limit, MAX_AUTOMATIC_CONNECTION_COUNT)
 
     def _is_slow(self, index: int, cursor: Cursor, totals: Totals, now: float) -> bool:
+        if not (durations := self._completed_durations):
+            return False
+        min_age_seconds = max(
+            MIN_MOVE_AGE_SECONDS, MIN_RELATIVE_MOVE_AGE * sum(durations) / len(durations)
+        )
         transfer = self.transfers[index]
         age_seconds = now - transfer.start_time
         other_seconds = totals.connection_seconds - age_seconds
         if (
-            age_seconds < 2 ** self._move_counts[index] * MIN_MOVE_AGE_SECONDS
+            age_seconds < 2 ** self._move_counts[index] * min_age_seconds
             or transfer.blocked_seconds > MAX_BLOCKED_FRACTION * age_seconds
             or other_seconds <= 0
         ):
             return False
         rate = transfer.value_bytes / age_seconds
         other_rate = (totals.value_bytes - transfer.value_bytes) / other_seconds
-        if other_rate < max(SLOW_RATE_FACTOR * rate, MIN_COMPARED_BYTES_PER_SECOND):
+        other_link_rate = (totals.transferred_bytes - transfer.transferred_bytes) / other_seconds
+        if (
+            other_rate < MIN_COMPARED_BYTES_PER_SECOND
+            or other_link_rate < SLOW_RATE_FACTOR * transfer.transferred_bytes / age_seconds
+        ):
             return False
         segment_bytes = self._result_bytes / self._layout.segment_count
         missing_bytes = segment_bytes * cursor.count_missing_segments(index)
@@ -178,6 +192,7 @@ def add_transfer(totals: Totals, transfer: Transfer, now: float) -> Totals:
     return Totals(
         totals.completed_fraction,
         totals.value_bytes + transfer.value_bytes,
+        totals.transferred_bytes + transfer.transferred_bytes,
         totals.connection_seconds + now - transfer.start_time,
         totals.blocked_seconds + transfer.blocked_seconds,
     )

@@ -77,7 +77,7 @@ void PartitionStreams::receive_partition(PartitionTable::Assignment assignment) 
                        table_.record_fraction(index, progress.completed_fraction);
                        return Status();
                      },
-                 .on_buffer = std::bind_front(&PartitionTable::record_buffers, &table_, index)});
+                 .on_buffer = std::bind_front(&PartitionTable::record_buffer, &table_, index)});
   lock.unlock();
   const Result<ResultManifest> manifest = query_try.send_request();
   lock.lock();

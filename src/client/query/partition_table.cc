@@ -15,6 +15,7 @@ constexpr std::chrono::seconds kRefusalAvoidanceTime{2};
 
 constexpr Seconds kSampleInterval{1};
 /// The number of connections doubles again if the last doubling raised a rate by this factor.
+/// Rates are compared in transferred bytes, because regions differ in their compression ratio.
 constexpr double kMinRateGain = 1.25;
 /// Connections that wait for the client for a larger share of their time are not its bottleneck.
 constexpr double kMaxBlockedFraction = 0.5;
@@ -23,6 +24,9 @@ constexpr double kMaxBlockedFraction = 0.5;
 constexpr double kSlowRateFactor = 3;
 /// Doubles with each move of a partition, because its data may be the cause.
 constexpr Seconds kMinMoveAge{2};
+/// On a busy cluster, the tasks of one partition wait while those of others run. A connection is
+/// thus judged only at this multiple of the mean duration of the completed ones.
+constexpr double kMinRelativeMoveAge = 3;
 constexpr Seconds kMoveCost{1};
 /// At a lower mean, the scan limits the job, and new connections would not help.
 constexpr double kMinComparedBytesPerSecond = 1e6;
@@ -86,12 +90,14 @@ void PartitionTable::record_fraction(std::int64_t partition_index, double comple
   fraction = std::max(fraction, completed_fraction);
 }
 
-void PartitionTable::record_buffers(std::int64_t partition_index, std::uint64_t value_bytes,
-                                    Seconds blocked_duration) {
+void PartitionTable::record_buffer(std::int64_t partition_index, std::uint64_t value_bytes,
+                                   std::uint64_t transferred_bytes, Seconds blocked_duration) {
   Transfer& transfer = *partitions_[partition_index].transfer;
   transfer.value_bytes += static_cast<double>(value_bytes);
+  transfer.transferred_bytes += static_cast<double>(transferred_bytes);
   transfer.blocked_duration += blocked_duration;
   totals_.value_bytes += static_cast<double>(value_bytes);
+  totals_.transferred_bytes += static_cast<double>(transferred_bytes);
   totals_.blocked_seconds += blocked_duration.count();
 }
 
@@ -113,6 +119,8 @@ void PartitionTable::end_connection(std::int64_t partition_index, Ending ending,
   partition.completed_fraction = 1;
   partition.is_complete = true;
   --unfinished_count_;
+  ++completed_count_;
+  completed_duration_ += now - transfer.start_time;
 }
 
 bool PartitionTable::should_move(std::int64_t partition_index) const {
@@ -134,7 +142,9 @@ void PartitionTable::handle_tick(Time now) {
   if (is_automatic_) {
     adapt_connection_limit(totals, now);
   }
-  mark_slow_transfers(totals, now);
+  if (completed_count_ > 0) {
+    mark_slow_transfers(totals, now);
+  }
 }
 
 PartitionTable::Totals PartitionTable::measure_totals(Time now) const {
@@ -161,18 +171,21 @@ void PartitionTable::adapt_connection_limit(const Totals& totals, Time now) {
     return (totals.*total - sample_.*total) / interval.count();
   };
   const Totals rates{get_rate(&Totals::completed_fraction), get_rate(&Totals::value_bytes),
-                     get_rate(&Totals::connection_seconds), get_rate(&Totals::blocked_seconds)};
+                     get_rate(&Totals::transferred_bytes), get_rate(&Totals::connection_seconds),
+                     get_rate(&Totals::blocked_seconds)};
   sample_ = totals;
   sample_time_ = now;
   if (rates.blocked_seconds < kMaxBlockedFraction * rates.connection_seconds &&
       (rates.completed_fraction > kMinRateGain * earlier_rates_.completed_fraction ||
-       rates.value_bytes > kMinRateGain * earlier_rates_.value_bytes)) {
+       rates.transferred_bytes > kMinRateGain * earlier_rates_.transferred_bytes)) {
     earlier_rates_ = rates;
     connection_limit_ = std::min(2 * connection_limit_, kMaxAutomaticConnectionCount);
   }
 }
 
 void PartitionTable::mark_slow_transfers(const Totals& totals, Time now) {
+  const Seconds min_age =
+      std::max(kMinMoveAge, kMinRelativeMoveAge * completed_duration_ / completed_count_);
   const double segment_bytes =
       result_bytes_ / static_cast<double>(cursor_.partitions->get_segment_count());
   for (std::int64_t index = 0; index < std::ssize(partitions_); ++index) {
@@ -183,13 +196,15 @@ void PartitionTable::mark_slow_transfers(const Totals& totals, Time now) {
     Transfer& transfer = *partition.transfer;
     const Seconds age = now - transfer.start_time;
     const double other_seconds = totals.connection_seconds - age.count();
-    if (age < std::exp2(partition.move_count) * kMinMoveAge ||
+    if (age < std::exp2(partition.move_count) * min_age ||
         transfer.blocked_duration > kMaxBlockedFraction * age || other_seconds <= 0) {
       continue;
     }
     const double rate = transfer.value_bytes / age.count();
     const double other_rate = (totals.value_bytes - transfer.value_bytes) / other_seconds;
-    if (other_rate < std::max(kSlowRateFactor * rate, kMinComparedBytesPerSecond)) {
+    if (other_rate < kMinComparedBytesPerSecond ||
+        (totals.transferred_bytes - transfer.transferred_bytes) / other_seconds <
+            kSlowRateFactor * transfer.transferred_bytes / age.count()) {
       continue;
     }
     const double missing_bytes =

@@ -43,8 +43,8 @@ class PartitionTable {
   [[nodiscard]] std::optional<Assignment> start_connection(Time now);
   void record_fraction(std::int64_t partition_index, double completed_fraction);
   /// `blocked_duration` is the time in which the connection waited for the client itself.
-  void record_buffers(std::int64_t partition_index, std::uint64_t value_bytes,
-                      Seconds blocked_duration);
+  void record_buffer(std::int64_t partition_index, std::uint64_t value_bytes,
+                     std::uint64_t transferred_bytes, Seconds blocked_duration);
   void end_connection(std::int64_t partition_index, Ending ending, Time now);
 
   /// Adapts the number of connections, and finds slow ones. Call it a few times per second.
@@ -61,6 +61,7 @@ class PartitionTable {
     std::size_t gateway_index = 0;
     Time start_time;
     double value_bytes = 0;
+    double transferred_bytes = 0;
     Seconds blocked_duration{};
     bool should_move = false;
   };
@@ -82,6 +83,7 @@ class PartitionTable {
   struct Totals {
     double completed_fraction = 0;
     double value_bytes = 0;
+    double transferred_bytes = 0;
     double connection_seconds = 0;
     double blocked_seconds = 0;
   };
@@ -102,6 +104,8 @@ class PartitionTable {
   std::int64_t unfinished_count_ = 0;
   /// Its `connection_seconds` cover only the connections that have ended.
   Totals totals_;
+  std::int64_t completed_count_ = 0;
+  Seconds completed_duration_{};
   Totals sample_;
   std::optional<Time> sample_time_;
   /// The rates before the limit was last raised.

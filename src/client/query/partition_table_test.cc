@@ -85,7 +85,7 @@ Delivery deliver_result(const Network& network) {
         EXPECT_TRUE(cursor.add_buffer(
             {.segment_id = layout.get_segment_id(ranks.end - missing_count), .buffer_count = 1}, 0,
             kSegmentBytes));
-        table.record_buffers(index, kSegmentBytes, {});
+        table.record_buffer(index, kSegmentBytes, kSegmentBytes, {});
       }
       table.record_fraction(
           index, 1 - static_cast<double>(missing_count) / static_cast<double>(ranks.size()));

@@ -118,19 +118,19 @@ Status QueryTry::accept_progress(const QueryProgress& progress) {
 }
 
 Status QueryTry::accept_buffer(const ResultBufferView& buffer, Block frame) {
-  record_buffer(buffer.values.size());
+  record_buffer(buffer.values.size(), frame.size());
   return record_consumer_status(context_.consumer.accept_buffer(buffer, std::move(frame)));
 }
 
 Status QueryTry::accept_compressed_buffer(const CompressedBufferView& buffer, Block frame) {
-  record_buffer(buffer.header.get_value_bytes());
+  record_buffer(buffer.header.get_value_bytes(), frame.size());
   return record_consumer_status(
       context_.consumer.accept_compressed_buffer(buffer, std::move(frame)));
 }
 
-void QueryTry::record_buffer(std::uint64_t value_bytes) {
+void QueryTry::record_buffer(std::uint64_t value_bytes, std::uint64_t frame_bytes) {
   outcome_.has_delivered_buffers = true;
-  options_.on_buffer(value_bytes, std::exchange(decoding_duration_, {}));
+  options_.on_buffer(value_bytes, frame_bytes, std::exchange(decoding_duration_, {}));
 }
 
 Status QueryTry::record_consumer_status(Status status) {

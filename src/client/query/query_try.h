@@ -41,9 +41,10 @@ class QueryTry final : private ResultConsumer {
     // These are called with the mutex.
     std::function<Status(const QueryProgress&)> on_progress;
     std::function<Status()> on_partitions = [] { return Status(); };
-    /// Is given the size of a buffer's values, and the time for which the receiving thread has been
-    /// busy or blocked since the previous buffer.
-    std::function<void(std::uint64_t, std::chrono::nanoseconds)> on_buffer = [](auto, auto) {};
+    /// Is given the size of a buffer's values and of its frame, and the time for which the
+    /// receiving thread has been busy or blocked since the previous buffer.
+    std::function<void(std::uint64_t, std::uint64_t, std::chrono::nanoseconds)> on_buffer =
+        [](auto...) {};
   };
 
   /// Requires the mutex of `context`.
@@ -77,7 +78,7 @@ class QueryTry final : private ResultConsumer {
 
   [[nodiscard]] Status decode_bytes(ByteSpan bytes);
   [[nodiscard]] Status record_consumer_status(Status status);
-  void record_buffer(std::uint64_t value_bytes);
+  void record_buffer(std::uint64_t value_bytes, std::uint64_t frame_bytes);
   [[nodiscard]] tl::unexpected<Error> classify_server_failure(const QueryFailure& failure);
   [[nodiscard]] tl::unexpected<Error> classify_transfer_error(
       const Error& error, std::chrono::milliseconds stall_timeout);
