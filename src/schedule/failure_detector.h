@@ -26,8 +26,6 @@ struct PeerLoad {
   bool is_cpu_saturated = false;
   bool has_concurrent_scans = false;
   double leading_job_bytes = 0;
-  /// Absent until the peer has reported its load.
-  std::optional<std::uint32_t> backlog_per_thread;
 };
 
 struct Peer : PeerStatus, PeerLoad {

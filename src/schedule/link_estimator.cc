@@ -18,6 +18,8 @@ constexpr std::chrono::seconds kNodeLifetime{30};
 /// Tasks overflow across the link only if it can add this fraction to the storage nodes'
 /// throughput.
 constexpr double kMinOverflowGain = 0.5;
+/// The CPU time of encrypting, sending, receiving and decrypting a byte.
+constexpr double kMinByteCostNanoseconds = 2;
 /// A low rate may be due to a few nodes or to other traffic, so it restricts overflow only briefly.
 constexpr std::chrono::seconds kLowRateLifetime{10};
 /// After this much transfer time without saturation, overflow may load the link until it is

@@ -29,9 +29,6 @@ struct LinkEstimate {
 
 namespace schedule {
 
-/// The CPU time of encrypting, sending, receiving and decrypting a byte.
-inline constexpr double kMinByteCostNanoseconds = 2;
-
 /// Moving averages of one storage node's LinkSamples.
 struct LinkLoad {
   double bytes_per_second = 0;

@@ -172,8 +172,7 @@ class Scheduler::Implementation {
     context_.peers.record_load(node_id, {.has_free_slot = load.has_free_slot(),
                                          .is_cpu_saturated = load.is_cpu_saturated(),
                                          .has_concurrent_scans = load.scan_job_count() > 1,
-                                         .leading_job_bytes = load.leading_job_bytes(),
-                                         .backlog_per_thread = load.backlog_per_thread()});
+                                         .leading_job_bytes = load.leading_job_bytes()});
     context_.peers.record_disk_state(node_id, load.has_stalled_disk());
     if (load.storage_thread_count() > 0) {
       context_.scan_job_count = load.scan_job_count();

@@ -46,30 +46,6 @@ TEST(SharedScanSchedulingTest, ShortJobsFinishFirstOnALargeCluster) {
   EXPECT_EQ(figures.at("reconnect_count"), 0);
 }
 
-TEST(SharedScanSchedulingTest, IdleStorageNodesTakeTheTasksOfAHotRegion) {
-  const auto measure_seconds = [](std::size_t pair_count, double filter_nanoseconds) {
-    World world({.storage_node_count = 16,
-                 .storage_thread_count = 1,
-                 .disk_bytes_per_second = 1e10,
-                 .shared_link_bytes_per_second = 1.25e8},
-                /*seed=*/1);
-    for (std::size_t index = 0; index < 40; ++index) {
-      const std::size_t first = 2 * (index % pair_count);
-      world.add_client(
-          {.user = std::to_string(index),
-           .tasks_per_segment = 4,
-           .stages = {{0.2, 0.1}, {1.1, filter_nanoseconds}},
-           .locate_replicas = [first](TaskId) { return std::array{first, first + 1}; }});
-    }
-    world.run_clients(600s);
-    EXPECT_EQ(world.get_violation(), std::nullopt);
-    return to_seconds(world.events.get_time());
-  };
-  EXPECT_LT(measure_seconds(1, 2), 1.5 * measure_seconds(8, 2));
-  // Sending the input of a cheap chain would cost the replicas as much as running it.
-  EXPECT_GT(measure_seconds(1, 0.2), 5 * measure_seconds(8, 0.2));
-}
-
 TEST(SharedScanSchedulingTest, ScansLeaveASlowDiskWithAllTheirMembers) {
   const Figures figures = measure_archive_load({.seed = 102, .disk_slowdown = 5}).value();
 

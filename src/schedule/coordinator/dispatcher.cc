@@ -559,20 +559,19 @@ void Dispatcher::move_queued_task(Task& task, const Execution& execution) {
   const Session& current = *execution.route.node;
   const bool must_leave_node =
       current.peer->has_stalled_disk || would_delay_job(task, current, current.execution_count);
-  std::optional<Route> route = job_.router.find_route(task.id, task.replicas, [&](Session& node) {
-    if (must_leave_node) {
-      return &node != &current && !node.peer->has_stalled_disk;
-    }
-    if (would_read_sooner(node, execution)) {
-      return true;
-    }
-    return is_lagging   ? &node != &current
-           : is_overdue ? node.queued_count == 0
-                        : is_idle(node) && !would_delay_job(task, node, node.execution_count + 1);
-  });
-  if (!route && std::ranges::count(task.replicas, &current) > 0) {
-    route = job_.router.find_offload_route(task.replicas);
-  }
+  const std::optional<Route> route =
+      job_.router.find_route(task.id, task.replicas, [&](Session& node) {
+        if (must_leave_node) {
+          return &node != &current && !node.peer->has_stalled_disk;
+        }
+        if (would_read_sooner(node, execution)) {
+          return true;
+        }
+        return is_lagging ? &node != &current
+               : is_overdue
+                   ? node.queued_count == 0
+                   : is_idle(node) && !would_delay_job(task, node, node.execution_count + 1);
+      });
   if (route) {
     release_executions(task);
     start_execution(task, *route, rank + 1);

@@ -163,12 +163,6 @@ bool PlacementModel::combines_on_compute() const {
          partial_bytes_ * kMinLinkSaving < get_result_bytes();
 }
 
-bool PlacementModel::can_offload_tasks() const {
-  return cuts_.preferred_cut == stages_.size() &&
-         get_saved_nanoseconds(stages_.size(), /*cut_index=*/0) >
-             kMinByteCostNanoseconds * std::max(get_link_bytes(0), kMinOverflowLinkBytes);
-}
-
 bool PlacementModel::is_expanding(std::size_t cut_index) const {
   return get_result_bytes() > get_link_bytes(cut_index);
 }

@@ -45,10 +45,6 @@ class PlacementModel {
   /// Returns the cuts of a task with `stored_ratio` stored bytes per byte of input.
   [[nodiscard]] CutChoice choose_cuts(double stored_ratio) const;
   [[nodiscard]] bool combines_on_compute() const;
-  /// Returns true if tasks run on storage nodes, and cost them much more CPU time than sending
-  /// their stored input would.
-  [[nodiscard]] bool can_offload_tasks() const;
-
   /// Returns true if a copy writes more than it reads, so that the gateway is its best host.
   [[nodiscard]] bool is_expanding(std::size_t cut_index) const;
 

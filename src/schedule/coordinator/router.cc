@@ -14,10 +14,6 @@ constexpr std::size_t kStorageNodesPerCombiner = 16;
 constexpr std::size_t kMinCombinerCount = 32;
 /// With more tasks, a combiner next to one of them keeps few partials off the network.
 constexpr std::int64_t kMaxLocallyCombinedTaskCount = 4;
-// journal/design/hot-regions.md explains these values.
-/// A task that waits for this many others ends sooner on an idle node, despite its remote reads.
-constexpr std::uint32_t kMinOverloadedBacklog = 8;
-constexpr std::size_t kOffloadHostCount = 8;
 /// Smaller differences between the task durations of two nodes may be noise.
 constexpr double kSlowNodeFactor = 2;
 
@@ -141,26 +137,6 @@ std::optional<Route> Router::find_storage_route(Replicas replicas,
                                                 const NodePredicate& accepts) const {
   Session* node = select_least_loaded(replicas, accepts);
   return node != nullptr ? std::optional(get_local_route(*node)) : std::nullopt;
-}
-
-std::optional<Route> Router::find_offload_route(Replicas replicas) {
-  const auto is_overloaded = [](const Session* node) {
-    return node->peer->is_cpu_saturated && node->peer->backlog_per_thread >= kMinOverloadedBacklog;
-  };
-  if (request_.identity.is_small || replicas.empty() ||
-      !std::ranges::all_of(replicas, is_overloaded) || !model_.can_offload_tasks()) {
-    return std::nullopt;
-  }
-  const std::vector<std::string>& node_ids = request_.storage_node_ids;
-  while (offload_hosts_.size() < std::min(kOffloadHostCount, node_ids.size())) {
-    offload_hosts_.push_back(
-        &sessions_.get_session(node_ids[(job_hash_ + offload_hosts_.size()) % node_ids.size()]));
-  }
-  // A second unit of work keeps a thread busy while the first waits for its input.
-  return find_storage_route(offload_hosts_, [](const Session& node) {
-    return node.execution_count == 0 && node.peer->backlog_per_thread.value_or(2) < 2 &&
-           !node.peer->should_avoid();
-  });
 }
 
 Route Router::get_local_route(Session& node) const {

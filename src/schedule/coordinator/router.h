@@ -39,10 +39,6 @@ class Router {
                                                       int failure_count);
   [[nodiscard]] std::optional<Route> find_storage_route(Replicas replicas,
                                                         const NodePredicate& accepts) const;
-  /// If all `replicas` have a long backlog for their CPUs, returns a route on an idle storage node,
-  /// which reads the input remotely.
-  [[nodiscard]] std::optional<Route> find_offload_route(Replicas replicas);
-
   /// Returns the route of a task that runs on `node` alone.
   [[nodiscard]] Route get_local_route(Session& node) const;
 
@@ -78,8 +74,6 @@ class Router {
   /// Spreads the combiners of different jobs.
   std::size_t job_hash_;
   std::size_t fallback_index_ = 0;
-  /// The storage nodes that may take the tasks of overloaded replicas. Chosen when first needed.
-  std::vector<Session*> offload_hosts_;
 };
 
 }  // namespace nearcut::schedule

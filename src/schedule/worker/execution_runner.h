@@ -63,10 +63,6 @@ class ExecutionRunner {
   [[nodiscard]] ScanQueue& get_scans() { return queue_.get_scans(); }
   [[nodiscard]] const ScanQueue& get_scans() const { return queue_.get_scans(); }
   [[nodiscard]] std::size_t get_scan_job_count() const { return slots_.get_scan_job_count(); }
-  /// Counts the queued and the running work.
-  [[nodiscard]] std::size_t get_backlog_count() const {
-    return queue_.get_queued_count() + slots_.get_running_count();
-  }
   void add_metrics(SchedulerMetrics& metrics) const;
 
  private:

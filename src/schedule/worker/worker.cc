@@ -217,8 +217,6 @@ wire::NodeLoad Worker::get_load() const {
   wire::NodeLoad load;
   load.set_scan_job_count(runner_.get_scan_job_count());
   load.set_leading_job_bytes(runner_.get_scans().get_leading_job_bytes());
-  load.set_backlog_per_thread(
-      divide_rounding_up(runner_.get_backlog_count(), context_.options.cpu_permit_count));
   load.set_has_free_slot(runner_.has_free_slot());
   load.set_is_cpu_saturated(saturated_fraction_ > kMinSaturatedFraction);
   load.set_has_stalled_disk(has_stalled_disk_);
