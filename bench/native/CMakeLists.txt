@@ -10,3 +10,6 @@ target_link_libraries(stream_benchmark PRIVATE nearcut_client)
 
 add_executable(catalog_benchmark EXCLUDE_FROM_ALL catalog.cc)
 target_link_libraries(catalog_benchmark PRIVATE nearcut_node)
+
+add_executable(planning_benchmark EXCLUDE_FROM_ALL planning.cc)
+target_link_libraries(planning_benchmark PRIVATE nearcut_plan)

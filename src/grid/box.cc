@@ -92,15 +92,16 @@ Result<IndexRange> find_time_range(const Grid& grid, const std::array<std::strin
   return are_bounds_coordinates || names_longer_step ? labelled : centred;
 }
 
-/// Accepts `bounds` in either order.
+/// Accepts `bounds` in either order. No selected index precedes `first_candidate`.
 IndexRange find_coordinate_range(const Axis& axis, const Bounds& bounds,
-                                 double (*get_tolerance)(const Axis&, std::int64_t)) {
+                                 double (*get_tolerance)(const Axis&, std::int64_t),
+                                 std::int64_t first_candidate = 0) {
   const auto is_selected = [&](std::int64_t index) {
     const double tolerance = get_tolerance(axis, index);
     return std::ranges::min(bounds) - axis.values[index] <= tolerance &&
            axis.values[index] - std::ranges::max(bounds) <= tolerance;
   };
-  IndexRange range;
+  IndexRange range{first_candidate};
   while (range.begin < axis.size() && !is_selected(range.begin)) {
     ++range.begin;
   }
@@ -184,7 +185,7 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
   if (range == IndexRange{0, size}) {
     return axis;
   }
-  const auto slice_values = [&](std::vector<double>& values, double offset_per_turn) {
+  const auto slice_values = [&](const std::vector<double>& values, double offset_per_turn) {
     std::vector<double> slice;
     slice.reserve(values.empty() ? 0 : range.size());
     for (std::int64_t index = range.begin; index < range.end && !values.empty(); ++index) {
@@ -192,14 +193,26 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
       const std::int64_t turn = (index - cell_index) / size;
       slice.push_back(values[cell_index] + offset_per_turn * static_cast<double>(turn));
     }
-    values = std::move(slice);
+    return slice;
   };
-  auto result = std::make_shared<Axis>(*axis);
-  slice_values(result->values, kFullCircle);
-  slice_values(result->lower_bounds, kFullCircle);
-  slice_values(result->upper_bounds, kFullCircle);
-  for (AuxiliaryCoordinate& coordinate : result->auxiliary_coordinates) {
-    slice_values(coordinate.values, 0);
+  // A copy of `axis` would take time in proportion to its length. The binding names every member.
+  const auto& [name, is_dimension, values, lower_bounds, upper_bounds, stored_type,
+               overlap_tolerance, is_periodic, attributes, auxiliary_coordinates,
+               has_ambiguous_durations] = *axis;
+  auto result = std::make_shared<Axis>(Axis{name,
+                                            is_dimension,
+                                            slice_values(values, kFullCircle),
+                                            slice_values(lower_bounds, kFullCircle),
+                                            slice_values(upper_bounds, kFullCircle),
+                                            stored_type,
+                                            overlap_tolerance,
+                                            is_periodic,
+                                            attributes,
+                                            {},
+                                            has_ambiguous_durations});
+  for (const AuxiliaryCoordinate& coordinate : auxiliary_coordinates) {
+    result->auxiliary_coordinates.push_back(
+        {coordinate.name, slice_values(coordinate.values, 0), coordinate.attributes});
   }
   // A selection that starts inside a regional axis has the gap between its cells, and ends that
   // touch.
@@ -230,7 +243,11 @@ Result<Selection> select_box(const Grid& grid, const Box& box) {
     return find_coordinate_range(*grid.level, bounds, get_level_tolerance);
   };
   const auto find_rows = [&](Bounds bounds) {
-    return find_coordinate_range(*grid.lat, bounds, get_cell_tolerance);
+    const std::int64_t next_row =
+        std::ranges::lower_bound(grid.lat->values, std::ranges::min(bounds)) -
+        grid.lat->values.begin();
+    return find_coordinate_range(*grid.lat, bounds, get_cell_tolerance,
+                                 std::max<std::int64_t>(next_row - 1, 0));
   };
   const auto find_columns = [&](Bounds bounds) { return find_longitude_range(*grid.lon, bounds); };
 

@@ -9,6 +9,7 @@
 #include "plan/computation_id.h"
 #include "plan/fusion.h"
 #include "plan/implied_filters.h"
+#include "plan/position_pruning.h"
 #include "plan/predicate_pushdown.h"
 #include "plan/query.h"
 #include "plan/region_limit.h"
@@ -45,6 +46,7 @@ class Planner {
     document = nullptr;
     NEARCUT_RETURN_IF_ERROR(check_memory(/*has_all_stages=*/true));
     NEARCUT_RETURN_IF_ERROR(check_cell_region_count(plan_));
+    discount_unselected_cells(plan_);
     choose_tiling(plan_);
     plan_.computation_id = compute_computation_id(plan_);
     return std::make_shared<const QueryPlan>(std::move(plan_));

@@ -27,8 +27,8 @@ FrameShape get_frame_shape(const Schema& schema, const StreamVariable& variable,
   const std::size_t frame_bytes = std::clamp(
       std::bit_floor(kMaxOpenFrameBytes / schema.variables.size()), kMinFrameBytes, kMaxFrameBytes);
   const auto row_count =
-      static_cast<std::int64_t>((frame_bytes - sizeof(ResultBufferHeader)) /
-                                (region.lon.size() * get_element_bytes(variable.output_type)));
+      std::max<std::int64_t>(1, (frame_bytes - sizeof(ResultBufferHeader)) /
+                                    (region.lon.size() * get_element_bytes(variable.output_type)));
   // Bands of equal height avoid a short last frame, which costs nearly as much as a full one.
   const std::int64_t band_count = divide_rounding_up(region.lat.size(), row_count);
   return {std::clamp<std::int64_t>(row_count / region.lat.size(), 1, region.time.size()),

@@ -14,6 +14,7 @@
 #include "plan/time_windows.h"
 #include "plan/work_regions.h"
 #include "stream/region_traversal.h"
+#include "stream/result_buffer.h"
 
 namespace nearcut {
 namespace {
@@ -62,6 +63,16 @@ struct TiledAxis {
   /// True if dividing a tile changes the order of a spatial sum.
   bool is_spatial_leaf = false;
 };
+
+/// Dividing a list of positions that has no boundaries would repeat its reads, so only the size of
+/// a result frame limits its row.
+std::int64_t get_max_tile_width(const Schema& schema) {
+  const bool is_undivided =
+      !schema.grid.lat->is_dimension &&
+      std::ranges::count(schema.lon_boundaries, Boundary::none) == schema.grid.lon->size();
+  return is_undivided ? std::int64_t{(kMaxFrameBytes - sizeof(ResultBufferHeader)) / sizeof(double)}
+                      : kMaxTileWidth;
+}
 
 Edges cut_at_boundaries(const std::vector<Boundary>& boundaries, Boundary min_boundary) {
   Edges edges = {0};
@@ -330,7 +341,8 @@ std::vector<TiledAxis> start_tilings(QueryPlan& plan, Boundary task_boundary,
       add_axis({&tiling.lat_edges, &schema.lat_boundaries, {}, is_merged}, INT64_MAX);
     }
     if (selected.lon) {
-      add_axis({&tiling.lon_edges, &schema.lon_boundaries, {}, is_merged}, kMaxTileWidth);
+      add_axis({&tiling.lon_edges, &schema.lon_boundaries, {}, is_merged},
+               get_max_tile_width(schema));
     }
   };
   add_axes(plan.result_tiling, plan.result_schema, {true, true, true}, {}, /*is_merged=*/false);
@@ -632,7 +644,8 @@ void set_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_ind
       return is_merged ? limit_extent({&edges, &boundaries}, max_extent) : Edges();
     };
     Edges lat_edges = cut_tiles(axes.lat, stage.input_schema->lat_boundaries, INT64_MAX);
-    Edges lon_edges = cut_tiles(axes.lon, stage.input_schema->lon_boundaries, kMaxTileWidth);
+    Edges lon_edges = cut_tiles(axes.lon, stage.input_schema->lon_boundaries,
+                                get_max_tile_width(*stage.input_schema));
     if (std::max(lat_edges.size(), lon_edges.size()) > 2) {
       stage.plan = create_tile_leaf_plan(stage.plan, std::move(lat_edges), std::move(lon_edges));
     }

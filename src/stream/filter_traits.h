@@ -23,6 +23,8 @@ struct FilterTraits {
   bool is_predicate = false;
   /// An output cell depends on one input cell, at the same coordinates.
   bool is_cellwise = false;
+  /// It keeps only the cells at given positions or in a given region, so the query needs no box.
+  bool selects_positions = false;
   /// It evaluates an expression of the query, in which a flag is a code.
   bool evaluates_expression = false;
   /// It runs code of a user in another process.

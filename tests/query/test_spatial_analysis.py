@@ -244,8 +244,26 @@ def test_points_outside_the_box_are_missing_and_read_nothing(random_source):
     query = random_source.select(lat=(-30, 30)).points(lat=[50, 1], lon=[4, 4])
 
     random_source.assert_matches(query, values=np.c_[series * np.nan, series])
+    box_bytes = random_source.select(lat=(-30, 30)).explain()["selected_bytes"]
     explanation = query.explain()
-    assert explanation["chunk_bytes"] < explanation["selected_bytes"]
+    assert explanation["chunk_bytes"] < box_bytes
+    assert explanation["selected_bytes"] == box_bytes // (20 * 120)
+
+
+def test_many_unsorted_positions_keep_their_order(random_source):
+    lat, lon, rows, columns = draw_positions(random_source, 100_000)
+    steps = np.random.default_rng(5).integers(0, 30, lat.size)
+    values, query = random_source.values.values, random_source.select()
+    series = xr.DataArray(values[:, rows, columns], dims=("time", "point"))
+
+    random_source.assert_matches(query.points(lat=lat, lon=lon), values=series.values)
+    random_source.assert_matches(
+        query.points(lat=lat, lon=lon).reduce_time(), mean=series.mean("time").values
+    )
+    random_source.assert_matches(
+        query.track(time=np.datetime64("2020-01-01T12") + 24 * steps, lat=lat, lon=lon),
+        values=values[steps, rows, columns],
+    )
 
 
 @pytest.mark.parametrize(

@@ -23,9 +23,13 @@ def cluster():
 
 
 def make_query_with_large_body(index):
-    ring = [[-170 + step / 10, -80] for step in range(3000)] + [[index, 80], [-170, -80]]
+    """The polygon reaches nearly all rows and columns, so the query is not a small one."""
+    ring = [[-180 + step * 0.12, -90] for step in range(3000)] + [[index, 90], [-180, -90]]
     geometry = {"type": "Polygon", "coordinates": [ring]}
-    return {**QUERY, "filters": [{"name": "polygon", "geometry": geometry}]}
+    return {
+        **QUERY,
+        "filters": [{"name": "polygon", "geometry": geometry, "long_edges": "straight"}],
+    }
 
 
 def make_query_with_large_plan(index):

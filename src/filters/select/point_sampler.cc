@@ -11,6 +11,9 @@
 namespace nearcut {
 namespace {
 
+/// The points of a result segment, if consecutive points share chunks.
+constexpr std::int64_t kPointsPerSegment = 4096;
+
 /// Numbers the segments and chunks along one axis.
 struct AxisBlocks {
   explicit AxisBlocks(std::span<const Boundary> boundaries) {
@@ -56,11 +59,27 @@ class PointSet {
       chunk += index > 0 && position != runs[index - 1].first ? 1 : 0;
       std::fill_n(chunk_by_point.begin() + points.begin, points.size(), chunk);
     }
+    chunk_count = chunk + 1;
+    boundaries = is_track ? divide_track() : divide_points();
+    if (2 * count_chunk_reads() > 3 * chunk_count) {
+      std::ranges::fill(boundaries, Boundary::none);
+      std::vector<std::int32_t> storage(cells.size());
+      storage.resize(sort_by_chunk({0, std::ssize(cells)}, storage).size());
+      scattered_points = std::move(storage);
+    }
   }
+
+  /// Returns whether dividing the points in their given order would read many chunks repeatedly.
+  [[nodiscard]] bool is_scattered() const { return !scattered_points.empty(); }
 
   /// Returns the points of `range` that have a cell, in `storage`.
   std::span<std::int32_t> sort_by_chunk(IndexRange range, std::span<std::int32_t> storage) const {
     std::size_t count = 0;
+    if (is_scattered()) {
+      const auto is_in_range = [&](std::int32_t point) { return range.contains(point); };
+      return {storage.begin(),
+              std::ranges::copy_if(scattered_points, storage.begin(), is_in_range).out};
+    }
     for (auto point = static_cast<std::int32_t>(range.begin); point < range.end; ++point) {
       if (cells[point]) {
         storage[count++] = point;
@@ -84,35 +103,105 @@ class PointSet {
   std::vector<std::optional<PointCell>> cells;
   bool is_track;
   std::vector<std::int32_t> chunk_by_point;
+  std::int64_t chunk_count = 0;
+  std::vector<Boundary> boundaries;
+  /// If the points are scattered, those that have a cell, in the order of their chunks.
+  std::vector<std::int32_t> scattered_points;
+
+ private:
+  /// Starts a task whenever the track has passed through enough chunks to be worth one.
+  std::vector<Boundary> divide_track() const {
+    constexpr std::int64_t kChunksPerTask = 64;
+    std::vector<Boundary> result(cells.size());
+    std::int64_t change_count = 0;
+    for (std::size_t point = 1; point < result.size(); ++point) {
+      if (chunk_by_point[point] != chunk_by_point[point - 1]) {
+        result[point] = ++change_count % kChunksPerTask == 0 ? Boundary::run : Boundary::chunk;
+      }
+    }
+    return result;
+  }
+
+  std::vector<Boundary> divide_points() const {
+    std::vector<Boundary> result(cells.size());
+    for (std::size_t point = kPointsPerSegment; point < result.size(); point += kPointsPerSegment) {
+      result[point] = Boundary::run;
+    }
+    return result;
+  }
+
+  /// Returns the sum of the distinct chunks of the parts between the boundaries of runs.
+  std::int64_t count_chunk_reads() const {
+    std::vector<std::int64_t> last_part_by_chunk(chunk_count, -1);
+    std::int64_t part = 0;
+    std::int64_t read_count = 0;
+    for (std::size_t point = 0; point < cells.size(); ++point) {
+      part += boundaries[point] == Boundary::run ? 1 : 0;
+      if (cells[point] && std::exchange(last_part_by_chunk[chunk_by_point[point]], part) != part) {
+        ++read_count;
+      }
+    }
+    return read_count;
+  }
+};
+
+/// Takes from `arena` one column per variable, with one row per time step of `region`.
+std::vector<MutableColumn> allocate_samples(const Schema& schema, const Region& region,
+                                            Arena& arena) {
+  std::vector<MutableColumn> samples;
+  for (const StreamVariable& variable : schema.variables) {
+    samples.push_back(allocate_column(
+        variable.column_type, region.time.size() * get_row_stride(region.lon.size()), arena));
+  }
+  return samples;
+}
+
+std::size_t measure_sample_bytes(const Schema& schema, const Region& region) {
+  Arena arena;
+  allocate_samples(schema, region, arena);
+  return arena.get_used_bytes();
+}
+
+/// The scale and offset of one variable in one time step.
+struct StepPacking {
+  double scale = 1;
+  double offset = 0;
 };
 
 class PointSampler final : public Filter {
  public:
   PointSampler(const Schema& output_schema, const PointSet& points)
-      : variables_(output_schema.variables), points_(points), samples_(variables_.size()) {}
+      : schema_(output_schema), points_(points) {}
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     region_ = output_region;
     pending_points_ = arena.allocate_array<std::int32_t>(region_.lon.size());
-    for (std::size_t index = 0; index < samples_.size(); ++index) {
-      samples_[index] =
-          allocate_column(variables_[index].column_type, get_first_cell(region_.time.end), arena);
+    sample_memory_ = arena.allocate_array<std::byte>(measure_sample_bytes(schema_, region_));
+    packings_ = arena.allocate_array<StepPacking>(region_.time.size() * schema_.variables.size());
+    // Declares the driver's list of input regions where it exceeds the usual allowance.
+    if (const std::int64_t region_count = std::min(points_.chunk_count, region_.lon.size());
+        region_count > kPointsPerSegment) {
+      std::ignore = arena.allocate_array<Region>(region_count);
     }
   }
 
   Status init(const Region&) override {
     pending_points_ = points_.sort_by_chunk(region_.lon, pending_points_);
     started_region_count_ = 0;
-    for (const MutableColumn& samples : samples_) {
-      std::fill_n(samples.validity, get_first_cell(region_.time.end) / kCellsPerValidityWord, 0);
-    }
+    std::ranges::fill(sample_memory_, std::byte{0});
+    std::ranges::fill(packings_, StepPacking());
+    Arena arena(sample_memory_);
+    samples_ = allocate_samples(schema_, region_, arena);
     return {};
   }
 
   Status process(std::size_t input_region_index, const Buffer& input, BufferSink&) override {
-    if (input_region_index == started_region_count_) {
-      ++started_region_count_;
+    for (; started_region_count_ <= input_region_index; ++started_region_count_) {
       current_points_ = points_.take_chunk(pending_points_);
+    }
+    for (std::size_t index = 0; index < samples_.size() && !points_.is_track; ++index) {
+      get_packing(input.time_index, index) = {input.columns[index].scale,
+                                              input.columns[index].offset};
     }
     for (const std::int32_t point : current_points_) {
       const auto [step, row, x] = *points_.cells[point];
@@ -129,16 +218,22 @@ class PointSampler final : public Filter {
     std::vector<Column> columns(samples_.size());
     return for_each_buffer(region_, [&](std::int64_t time_index, IndexRange lat) {
       for (std::size_t index = 0; index < samples_.size(); ++index) {
-        columns[index] = slice_column({.type = variables_[index].column_type,
-                                       .values = samples_[index].values,
-                                       .validity = samples_[index].validity},
+        const auto [scale, offset] = get_packing(time_index, index);
+        columns[index] = slice_column({schema_.variables[index].column_type, scale, offset,
+                                       samples_[index].values, samples_[index].validity},
                                       get_first_cell(time_index));
       }
       return output.write_buffer({time_index, lat, region_.lon, columns});
     });
   }
 
+  MutableByteSpan get_partial() override { return sample_memory_; }
+
  private:
+  StepPacking& get_packing(std::int64_t time_index, std::size_t variable_index) {
+    return packings_[(time_index - region_.time.begin) * samples_.size() + variable_index];
+  }
+
   std::int64_t get_first_cell(std::int64_t time_index) const {
     return (time_index - region_.time.begin) * get_row_stride(region_.lon.size());
   }
@@ -146,25 +241,29 @@ class PointSampler final : public Filter {
   void copy_cell(const Buffer& input, std::int64_t source_cell, std::int64_t target_cell) const {
     for (std::size_t index = 0; index < samples_.size(); ++index) {
       const Column& source = input.columns[index];
+      if (!get_bit(source.validity, source_cell)) {
+        continue;
+      }
       const MutableColumn& target = samples_[index];
       visit_data_type(source.type, [&]<typename T>(T) {
         const T stored = static_cast<const T*>(source.values)[source_cell];
-        if (variables_[index].column_type == DataType::float64) {
+        if (points_.is_track && schema_.variables[index].column_type == DataType::float64) {
           static_cast<double*>(target.values)[target_cell] =
               static_cast<double>(stored) * source.scale + source.offset;
         } else {
           static_cast<T*>(target.values)[target_cell] = stored;
         }
       });
-      set_bit_if(get_bit(source.validity, source_cell), target.validity, target_cell);
+      set_bit_if(true, target.validity, target_cell);
     }
   }
 
-  const std::vector<StreamVariable>& variables_;
+  const Schema& schema_;
   const PointSet& points_;
   Region region_;
-  /// One row per time step.
+  MutableByteSpan sample_memory_;
   std::vector<MutableColumn> samples_;
+  std::span<StepPacking> packings_;
   std::span<std::int32_t> pending_points_;
   std::span<std::int32_t> current_points_;
   std::size_t started_region_count_ = 0;
@@ -189,6 +288,21 @@ class PointSamplerPlan final : public FilterPlan {
   }
 
   double get_nanoseconds_per_input_cell() const override { return 0.001; }
+
+  /// Tasks divide a scattered track by time, whatever the order of its points.
+  MergeAxes get_merge_axes() const override {
+    return {.time = points_.is_track && points_.is_scattered()};
+  }
+
+  std::size_t get_partial_bytes(const Region& output_region) const override {
+    return measure_sample_bytes(get_output_schema(), output_region);
+  }
+
+  /// A point's bytes are zero in all partials but one.
+  Status merge_partials(const Region&, MutableByteSpan left, ByteSpan right) const override {
+    std::ranges::transform(left, right, left.begin(), std::bit_or());
+    return {};
+  }
 
  private:
   /// Returns the bounds of the points `point_range` in each chunk.
@@ -218,19 +332,6 @@ class PointSamplerPlan final : public FilterPlan {
   mutable std::vector<Region> cached_regions_;
 };
 
-/// Starts a task whenever the track has passed through enough chunks to be worth one.
-std::vector<Boundary> make_track_boundaries(const PointSet& points) {
-  constexpr std::int64_t kChunksPerTask = 64;
-  std::vector<Boundary> boundaries(points.cells.size());
-  std::int64_t chunk_count = 0;
-  for (std::size_t point = 1; point < boundaries.size(); ++point) {
-    if (points.chunk_by_point[point] != points.chunk_by_point[point - 1]) {
-      boundaries[point] = ++chunk_count % kChunksPerTask == 0 ? Boundary::run : Boundary::chunk;
-    }
-  }
-  return boundaries;
-}
-
 }  // namespace
 
 std::unique_ptr<FilterPlan> create_point_sampler_plan(const Schema& input_schema, Axis point_axis,
@@ -241,15 +342,15 @@ std::unique_ptr<FilterPlan> create_point_sampler_plan(const Schema& input_schema
   schema.grid.lat = std::make_shared<Axis>(make_absent_axis("lat"));
   schema.grid.lon = std::make_shared<Axis>(std::move(point_axis));
   schema.lat_boundaries = {Boundary::none};
-  schema.lon_boundaries.assign(points.cells.size(), Boundary::none);
+  schema.lon_boundaries = std::move(points.boundaries);
   if (is_track) {
     schema.grid.time = std::make_shared<Axis>(make_absent_axis("time"));
     schema.time_boundaries = {Boundary::none};
-    schema.lon_boundaries = make_track_boundaries(points);
   }
   for (StreamVariable& variable : schema.variables) {
     ensure_fill_value(variable);
-    if (!is_integer_variable(variable)) {
+    // The row of a track joins time steps with different packings.
+    if (is_track && !is_integer_variable(variable)) {
       variable.column_type = DataType::float64;
     }
   }

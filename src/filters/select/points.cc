@@ -16,6 +16,7 @@ namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxPointCount = 100000;
+constexpr FilterTraits kTraits = {.selects_positions = true};
 
 Result<std::optional<PointCell>> find_nearest_cell(const Grid& grid, double lat, double lon) {
   NEARCUT_RETURN_IF_ERROR(check_position(lat, lon));
@@ -213,7 +214,8 @@ FilterPlanResult create_track_plan(const TrackParameters& track, const FilterArg
 
 LogicalFilter parse_point(JsonObjectReader& reader) {
   return make_logical_filter(
-      {}, Positions{{reader.get_required<double>("lat")}, {reader.get_required<double>("lon")}},
+      {kTraits},
+      Positions{{reader.get_required<double>("lat")}, {reader.get_required<double>("lon")}},
       create_point_plan);
 }
 
@@ -222,7 +224,7 @@ Positions read_positions(JsonObjectReader& reader) {
 }
 
 LogicalFilter parse_points(JsonObjectReader& reader) {
-  return make_logical_filter({}, read_positions(reader), create_points_plan);
+  return make_logical_filter({kTraits}, read_positions(reader), create_points_plan);
 }
 
 LogicalFilter parse_track(JsonObjectReader& reader) {
@@ -231,7 +233,7 @@ LogicalFilter parse_track(JsonObjectReader& reader) {
   }
   TrackParameters track{read_positions(reader),
                         reader.get_in_range<double>("tolerance_hours", 0, 1e9), reader};
-  return make_logical_filter({}, std::move(track), create_track_plan);
+  return make_logical_filter({kTraits}, std::move(track), create_track_plan);
 }
 
 }  // namespace

@@ -227,7 +227,10 @@ Result<LogicalFilter> parse_polygon(JsonObjectReader& parameters) {
   NEARCUT_ASSIGN_OR_RETURN(auto parsed_polygons, read_polygons(parameters));
   const auto polygons = std::make_shared<const std::vector<Polygon>>(std::move(parsed_polygons));
   return LogicalFilter{
-      .traits = {.is_cellwise = true, .removes_cells = true, .preserves_coverage = true},
+      .traits = {.is_cellwise = true,
+                 .selects_positions = true,
+                 .removes_cells = true,
+                 .preserves_coverage = true},
       .create_plan =
           [polygons](const FilterArguments& arguments) {
             return create_polygon_plan(*polygons, arguments);
