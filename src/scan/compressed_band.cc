@@ -205,10 +205,8 @@ Status CompressedBand::add_chunk(const ChunkVisit& visit) {
 
 void CompressedBand::accumulate_rows(std::size_t variable_index, std::span<const Tap> taps,
                                      const RowSums& sums, bool is_continued) {
-  if (strips::StripBand& band = arrays_.bands[variable_index];
-      band.strip_count > 0 && !taps.empty()) {
-    band.accumulate_rows(taps.front().source_index - first_index_, taps, sums, is_continued);
-  }
+  const std::int64_t first_row = taps.empty() ? 0 : taps.front().source_index - first_index_;
+  arrays_.bands[variable_index].accumulate_rows(first_row, taps, sums, is_continued);
 }
 
 }  // namespace nearcut

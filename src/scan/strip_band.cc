@@ -103,8 +103,10 @@ class ChunkLoader {
       return nullptr;
     }
     ++band_.strip_count;
-    return &(band_.strips[index] = {input_.column + static_cast<std::int64_t>(strip * kStripWidth),
-                                    words, get_free_cells(), nullptr});
+    const auto column = static_cast<std::int32_t>(input_.column + strip * kStripWidth);
+    const std::uint32_t group = std::max(column, 0) / kSourceGroupSize;
+    return &(band_.strips[index] = {column, group / 64, UINT64_MAX << group % 64, words,
+                                    get_free_cells(), nullptr});
   }
 
   void keep_cells(std::size_t count) { band_.used_cell_count += round_up(count, kStripWidth); }
@@ -157,9 +159,9 @@ class ChunkLoader {
         }
         validity = words_;
       }
-      // Only the AVX-512 kernel decodes while it adds, and it needs a residual for each added cell.
+      // A kernel that decodes while it adds needs a residual for each added cell.
       const bool may_keep_residuals =
-          kDecodesWhileSumming<Kernels> && !has_layers && input_.selection == nullptr &&
+          kSumsWholeStrips<Kernels> && !has_layers && input_.selection == nullptr &&
           get_column_bits(strip, columns) == get_column_bits(strip, panel.columns);
       if (Strip* const added = append_strip(strip, columns, validity);
           added != nullptr &&
@@ -265,7 +267,9 @@ StripBand::StripBand(DataType type, std::size_t chunk_row_count, std::size_t max
       occupied_strips(arena.allocate_array<Word>(
           divide_rounding_up(max_strip_count, kStripsPerWord) * word_stride)),
       last_rows(arena.allocate_array<Cell>(max_strip_count * kStripWidth)),
-      cells(arena.allocate_array<Cell>(max_strip_count * get_max_strip_cells(row_count))) {}
+      cells(arena.allocate_array<Cell>(max_strip_count * get_max_strip_cells(row_count))),
+      summed_strips(
+          arena.allocate_array<Word>(divide_rounding_up(max_strip_count, kStripsPerWord))) {}
 
 bool StripBand::add_chunk(const BandChunk& chunk) {
   return strip_count + chunk.window.get_strip_count() <= strips.size() &&
@@ -284,11 +288,36 @@ void StripBand::accumulate_rows(std::size_t first_row, std::span<const Tap> taps
                       sums.occupied_groups,
                       static_cast<Cell>(sums.stored_zero ^ bias),
                       is_continued};
-  call_with_kernels([&](auto kernels) {
-    sum_rows(kernels, rows);
+  call_with_kernels([&]<typename Kernels>(Kernels kernels) {
+    // Clouds change little between rows, so most strips are overwritten and need not be cleared.
+    const bool replaces_strips =
+        kSumsWholeStrips<Kernels> && !is_continued && summed_values == sums.values;
+    summed_values = is_continued ? nullptr : sums.values;
+    if (replaces_strips) {
+      std::fill_n(sums.occupied_groups, get_group_word_count(sums.source_width), 0);
+    } else if (!is_continued) {
+      clear_row_sums(sums);
+    }
+    Word any_strip = 0;
+    for (std::size_t word = 0; word * kStripsPerWord < strip_count; ++word) {
+      Word occupied = 0;
+      for (const Word row : occupied_strips.subspan(word * word_stride + first_row, taps.size())) {
+        occupied |= row;
+      }
+      any_strip |= occupied;
+      visit_set_bits(replaces_strips ? summed_strips[word] & ~occupied : 0, [&](int index) {
+        clear_strip(kernels, rows, strips[word * kStripsPerWord + index]);
+      });
+      summed_strips[word] = occupied;
+    }
+    if (any_strip != 0) {
+      sum_rows(kernels, rows);
+    }
+    if (any_strip != 0 || first_row <= decoded_row_count) {
+      decoded_row_count = std::max(decoded_row_count, first_row + taps.size());
+    }
     return true;
   });
-  decoded_row_count = first_row + taps.size();
 }
 
 }  // namespace nearcut::strips

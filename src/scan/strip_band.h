@@ -18,7 +18,10 @@ inline constexpr std::size_t kBandStackBytes = 96 * kKibibyte;
 /// A strip of a chunk that has a valid cell.
 struct Strip {
   /// The index in RowSums of the first column, which may be negative.
-  std::int64_t column;
+  std::int32_t column;
+  /// The index of its first word in RowSums::occupied_groups, and its bits in that word.
+  std::uint32_t group_word;
+  std::uint64_t group_bits;
   /// The valid cells of each row of the chunk.
   const Word* validity;
   /// With `last_row`, the residuals of the valid cells that follow it. Otherwise all rows.
@@ -71,6 +74,10 @@ struct StripBand {
   std::size_t used_cell_count = 0;
   /// The rows that the strips with residuals have decoded.
   std::size_t decoded_row_count = 0;
+  /// RowSums::values of the last accumulate_rows(), unless that was continued.
+  const double* summed_values = nullptr;
+  /// The strips that have a valid cell in the rows of the last or current accumulate_rows().
+  std::span<Word> summed_strips;
 };
 
 }  // namespace nearcut::strips

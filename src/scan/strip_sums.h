@@ -16,9 +16,10 @@ static_assert(kRowSumPadding >= std::int64_t{kStripWidth});
 
 inline constexpr std::size_t kStripsPerWord = 8 * sizeof(Word);
 
-/// Whether sum_rows() accepts strips with residuals.
+/// Whether sum_rows() accepts strips with residuals, and overwrites the sums of all columns of each
+/// strip that it adds, unless they are continued.
 template <typename Kernels>
-inline constexpr bool kDecodesWhileSumming = false;
+inline constexpr bool kSumsWholeStrips = false;
 
 /// The arguments of StripBand::accumulate_rows().
 struct BandRows {
@@ -32,26 +33,20 @@ struct BandRows {
   std::uint16_t biased_zero;
   bool is_continued;
 
-  /// Returns which of the 32 strips from `first_strip` on have a valid cell in the rows.
-  [[nodiscard]] Word find_occupied_strips(std::size_t first_strip, std::size_t row_count) const {
-    const Word* words = &band.occupied_strips[first_strip / kStripsPerWord * band.word_stride];
-    Word strips = 0;
-    for (std::size_t tap = 0; tap < row_count; ++tap) {
-      strips |= words[first_row + tap];
-    }
-    return strips;
-  }
-
-  /// Marks the groups of the `bits` of the strip at `column`, of which none lies before column 0.
-  void mark_groups(std::int64_t column, Word bits) const {
-    const std::size_t first_column = std::max<std::int64_t>(column, 0);
-    const std::uint64_t groups = find_nonzero_bytes(
-        std::uint64_t{bits} >> (first_column - column) << first_column % kSourceGroupSize);
-    const std::size_t group = first_column / kSourceGroupSize;
-    occupied_groups[group / 64] |= groups << group % 64;
-    occupied_groups[group / 64 + 1] |= groups >> 1 >> (63 - group % 64);
+  /// Marks the groups that hold the `columns` of `strip`, of which none lies before column 0.
+  void mark_groups(const Strip& strip, Word columns) const {
+    static_assert(kSourceGroupSize == 8);
+    const std::uint64_t groups = std::rotl(
+        find_nonzero_bytes(std::uint64_t{columns} << (strip.column & 7)), strip.column >> 3 & 63);
+    occupied_groups[strip.group_word] |= groups & strip.group_bits;
+    occupied_groups[strip.group_word + 1] |= groups & ~strip.group_bits;
   }
 };
+
+inline void clear_strip(PortableKernels, const BandRows& rows, const Strip& strip) {
+  std::fill_n(rows.values + strip.column, kStripWidth, 0);
+  std::fill_n(rows.weights + strip.column, kStripWidth, 0);
+}
 
 /// The stored values `first` to `first + span`, modulo 65,536.
 struct CyclicRange {
@@ -74,7 +69,7 @@ inline void sum_rows(PortableKernels, const BandRows& rows) {
     for (std::size_t tap = 0; tap < rows.taps.size(); ++tap) {
       const std::size_t row = rows.first_row + tap;
       const double weight = rows.taps[tap].weight;
-      rows.mark_groups(strip.column, strip.validity[row]);
+      rows.mark_groups(strip, strip.validity[row]);
       visit_set_bits(strip.validity[row], [&](int x) {
         const int value = strip.cells[row * kStripWidth + x] ^ rows.band.bias;
         double& sum = rows.values[strip.column + x];

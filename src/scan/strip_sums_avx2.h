@@ -87,12 +87,12 @@ template <std::size_t kRowCount>
     // A list spares a branch per group.
     std::uint8_t groups[(kStripsPerWord + 1) * kGroupCount];
     std::uint8_t* end = groups;
-    visit_set_bits(rows.find_occupied_strips(first, row_count), [&](int index) {
+    visit_set_bits(rows.band.summed_strips[first / kStripsPerWord], [&](int index) {
       Word columns = 0;
       for (const Word word : std::span(strips[index].validity + rows.first_row, row_count)) {
         columns |= word;
       }
-      rows.mark_groups(strips[index].column, columns);
+      rows.mark_groups(strips[index], columns);
 #pragma GCC unroll 4
       for (std::size_t group = 0; group < kGroupCount; ++group) {
         *end = static_cast<std::uint8_t>(index * kGroupCount + group);

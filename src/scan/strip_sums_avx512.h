@@ -8,11 +8,26 @@
 namespace nearcut::strips {
 
 template <>
-inline constexpr bool kDecodesWhileSumming<Avx512Kernels> = true;
+inline constexpr bool kSumsWholeStrips<Avx512Kernels> = true;
+
+/// Keeps GCC from precomputing addresses relative to `pointer`, for which it lacks registers.
+template <typename T>
+T* hide_value(T* pointer) {
+  asm("" : "+r"(pointer));
+  return pointer;
+}
+
+/// GCC would load a word either into a mask or into a general register, and move it to the other.
+[[NEARCUT_AVX512_VBMI2]] inline __mmask32 load_mask(const Word* word) {
+  __mmask32 mask = 0;
+  asm("kmovd %1, %0" : "=Yk"(mask) : "m"(*word));
+  return mask;
+}
 
 /// Delivers the biased cells of a strip without residuals.
 struct StoredRows {
-  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t tap, Word /*presence*/) const {
+  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t tap, __mmask32 /*presence*/,
+                                            Word /*bits*/) const {
     return _mm512_load_si512(cells + tap * kStripWidth) ^ bias;
   }
 
@@ -22,8 +37,12 @@ struct StoredRows {
 
 /// Decodes the biased cells of a strip. Each row that is not empty must be read, in order.
 struct DecodedRows {
-  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t /*tap*/, Word presence) {
-    return values = Avx512Kernels::add_residuals(values, presence, residuals);
+  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t /*tap*/, __mmask32 presence, Word bits) {
+    const std::uint16_t* next = residuals;
+    values = Avx512Kernels::add_residuals(values, presence, next);
+    asm("" : "+v"(values));
+    residuals += _mm_popcnt_u64(bits);
+    return values;
   }
 
   __m512i values;
@@ -42,7 +61,7 @@ class StripSums {
     const std::size_t strip_count = rows.band.strip_count;
     for (std::size_t first = 0; first < strip_count; first += kStripsPerWord) {
       Strip* const strips = &rows.band.strips[first];
-      for (Word bits = rows.find_occupied_strips(first, sums.get_row_count()); bits != 0;
+      for (Word bits = rows.band.summed_strips[first / kStripsPerWord]; bits != 0;
            bits &= bits - 1) {
         sums.sum_strip(strips[std::countr_zero(bits)]);
       }
@@ -62,8 +81,10 @@ class StripSums {
         zeros_(_mm512_set1_pd(kUnitBase + rows.biased_zero)) {
 #pragma GCC unroll 4
     for (int part = 0; part < kPartCount; ++part) {
+      numbers_[part] = _mm512_castpd_si512(_mm512_set1_pd(kUnitBase));
       lane_indices_[part] = _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7) + 8 * part;
     }
+    asm("" : "+Yk"(low_words_));
     constexpr std::array<std::uint16_t, kMaxHeadCount> kSubsets = {0xaaaa, 0xcccc, 0xf0f0, 0xff00};
 #pragma GCC unroll 4
     for (std::size_t tap = 0; tap < kHeadCount; ++tap) {
@@ -89,36 +110,37 @@ class StripSums {
       __builtin_prefetch(source.residuals + kStripWidth);
       __builtin_prefetch(source.residuals + 2 * kStripWidth);
     } else {
-      StoredRows source{_mm512_set1_epi16(bias_), strip.cells + rows_.first_row * kStripWidth};
+      StoredRows source{_mm512_set1_epi16(bias_),
+                        hide_value(strip.cells + rows_.first_row * kStripWidth)};
       sum_source(strip, source);
     }
   }
 
   template <typename Source>
   [[NEARCUT_AVX512_VBMI2]] void sum_source(const Strip& strip, Source& source) {
-    const std::int64_t column = strip.column;
-    const Word* const validity = strip.validity + rows_.first_row;
+    const Word* const validity = hide_value(strip.validity + rows_.first_row);
+    double* const values = hide_value(rows_.values + strip.column);
+    double* const weights = hide_value(rows_.weights + strip.column);
     Word columns = 0;
 #pragma GCC unroll 4
     for (int part = 0; part < kPartCount; ++part) {
-      values_[part] =
-          kHeadCount > 0 ? __m512d{} : _mm512_loadu_pd(rows_.values + column + 8 * part);
+      values_[part] = kHeadCount > 0 ? __m512d{} : _mm512_loadu_pd(values + 8 * part);
     }
     __m512i subsets = _mm512_setzero_si512();
 #pragma GCC unroll 4
     for (std::size_t tap = 0; tap < kHeadCount; ++tap) {
       columns |= validity[tap];
-      add_values(source, tap, validity[tap], head_weights_[tap]);
-      subsets = _mm512_mask_add_epi16(subsets, validity[tap], subsets, _mm512_set1_epi16(1 << tap));
+      const __mmask32 mask = add_values(source, tap, validity + tap, head_weights_[tap]);
+      subsets = _mm512_mask_add_epi16(subsets, mask, subsets, _mm512_set1_epi16(1 << tap));
     }
 #pragma GCC unroll 4
     for (int part = 0; part < kPartCount; ++part) {
       weights_[part] = kHeadCount > 0
                            ? _mm512_permutex2var_pd(subset_weights_[0],
                                                     _mm512_maskz_permutexvar_epi16(
-                                                        kLowWords, lane_indices_[part], subsets),
+                                                        low_words_, lane_indices_[part], subsets),
                                                     subset_weights_[1])
-                           : _mm512_loadu_pd(rows_.weights + column + 8 * part);
+                           : _mm512_loadu_pd(weights + 8 * part);
     }
     const std::size_t row_count = get_row_count();
 #pragma GCC unroll 2
@@ -126,30 +148,35 @@ class StripSums {
       if (kRowCount > 0 || validity[tap] != 0) {
         const __m512d weight = _mm512_set1_pd(rows_.taps[tap].weight);
         columns |= validity[tap];
-        add_values(source, tap, validity[tap], weight);
+        add_values(source, tap, validity + tap, weight);
         add_weights(validity + tap, weight);
       }
     }
 #pragma GCC unroll 4
     for (int part = 0; part < kPartCount; ++part) {
-      _mm512_storeu_pd(rows_.values + column + 8 * part, values_[part]);
-      _mm512_storeu_pd(rows_.weights + column + 8 * part, weights_[part]);
+      _mm512_storeu_pd(values + 8 * part, values_[part]);
+      _mm512_storeu_pd(weights + 8 * part, weights_[part]);
     }
-    rows_.mark_groups(column, columns);
+    rows_.mark_groups(strip, columns);
   }
 
+  /// Returns the mask of `word`.
   template <typename Source>
-  [[NEARCUT_AVX512_VBMI2]] void add_values(Source& source, std::size_t tap, Word bits,
-                                           __m512d weight) {
-    const __m512i cells = source.read_row(tap, tap == 0 ? bits & first_row_mask_ : bits);
-    const __m512i selected = _mm512_mask_mov_epi16(zero_cells_, bits, cells);
+  [[NEARCUT_AVX512_VBMI2]] __mmask32 add_values(Source& source, std::size_t tap, const Word* word,
+                                                __m512d weight) {
+    const __mmask32 mask = load_mask(word);
+    const __m512i cells =
+        tap == 0 ? source.read_row(tap, *word & first_row_mask_, *word & first_row_mask_)
+                 : source.read_row(tap, mask, *word);
+    const __m512i selected = _mm512_mask_mov_epi16(zero_cells_, mask, cells);
 #pragma GCC unroll 4
     for (int part = 0; part < kPartCount; ++part) {
-      const __m512d numbers = _mm512_castsi512_pd(
-          _mm512_mask_permutexvar_epi16(_mm512_castpd_si512(_mm512_set1_pd(kUnitBase)), kLowWords,
-                                        lane_indices_[part], selected));
-      values_[part] = _mm512_fmadd_pd(numbers - zeros_, weight, values_[part]);
+      numbers_[part] =
+          _mm512_mask_permutexvar_epi16(numbers_[part], low_words_, lane_indices_[part], selected);
+      values_[part] =
+          _mm512_fmadd_pd(_mm512_castsi512_pd(numbers_[part]) - zeros_, weight, values_[part]);
     }
+    return mask;
   }
 
   [[NEARCUT_AVX512_VBMI2]] void add_weights(const Word* word, __m512d weight) {
@@ -161,8 +188,7 @@ class StripSums {
   }
 
   /// The first 16 bits of each lane of 64.
-  static constexpr __mmask32 kLowWords = 0x11111111;
-
+  __mmask32 low_words_ = 0x11111111;
   /// A copy, which the stores of vectors cannot alias.
   const BandRows rows_;
   /// All bits are clear if the first row is already decoded, and otherwise set.
@@ -171,12 +197,24 @@ class StripSums {
   const __m512i zero_cells_;
   const __m512d zeros_;
   __m512i lane_indices_[kPartCount];
+  /// kUnitBase plus the last cells.
+  __m512i numbers_[kPartCount];
   __m512d head_weights_[kMaxHeadCount];
   /// The sum of the weights of each subset of the leading rows.
   __m512d subset_weights_[2] = {};
   __m512d values_[kPartCount];
   __m512d weights_[kPartCount];
 };
+
+[[NEARCUT_AVX512_VBMI2]] inline void clear_strip(Avx512Kernels, const BandRows& rows,
+                                                 const Strip& strip) {
+  for (double* const sums : {rows.values + strip.column, rows.weights + strip.column}) {
+#pragma GCC unroll 4
+    for (std::size_t x = 0; x < kStripWidth; x += 8) {
+      _mm512_storeu_pd(sums + x, _mm512_setzero_pd());
+    }
+  }
+}
 
 [[NEARCUT_AVX512_VBMI2]] inline void skip_rows(const StripBand& band, std::size_t end_row) {
   for (Strip& strip : band.strips.first(band.strip_count)) {

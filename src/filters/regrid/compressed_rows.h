@@ -15,9 +15,9 @@ class CompressedRows {
  public:
   virtual ~CompressedRows() = default;
 
-  /// Gives the bits of accumulate_source_rows(), but requires cleared `sums` unless `is_continued`.
-  /// `taps` are consecutive rows of the buffer, and start at or after the last row of the earlier
-  /// calls for this variable.
+  /// Gives the bits of accumulate_source_rows(). `taps` are consecutive rows of the buffer, and
+  /// start at or after the last row of the earlier calls for this variable. Only these calls change
+  /// `sums` while the buffer lives.
   virtual void accumulate_rows(std::size_t variable_index, std::span<const Tap> taps,
                                const RowSums& sums, bool is_continued) = 0;
 };

@@ -258,9 +258,6 @@ class WeightedMeanFilter final : public Filter {
     const SourceRows source{column, input.lat.begin, {first, last}};
     const bool is_continued = first != taps.begin();
     if (input.compressed_rows != nullptr) {
-      if (!is_continued) {
-        clear_row_sums(sums);
-      }
       input.compressed_rows->accumulate_rows(variable_index, source.taps, sums, is_continued);
       return sums;
     }
