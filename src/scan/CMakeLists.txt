@@ -1,2 +1,2 @@
-add_nearcut_module(scan nearcut_storage)
+add_nearcut_module(scan nearcut_filters nearcut_storage)
 target_compile_options(nearcut_scan PRIVATE -fopenmp-simd)

@@ -218,6 +218,32 @@ TEST(RegridTest, KeepsAConstantPackedFieldExactly) {
   EXPECT_THAT(plan_chain(data, format_regrid(R"("resolution": 0.7)")).run().at("v"), Each(0.0));
 }
 
+TEST(RegridTest, MeanOfFloatsStaysWithinTheRangeOfItsInput) {
+  for (const DataType type : {DataType::float32, DataType::float64}) {
+    const double value = type == DataType::float32 ? 0.1F : 0.1;
+    std::mt19937 generator(4);
+    // A packed step of float32 is summed as float64.
+    std::vector<double> values(3 * 40 * 300);
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      values[index] = generator() % 3 == 0 || index / 50 % 7 == 0 ? kMissing
+                      : index / 12000 == 0                        ? -7
+                                                                  : value;
+    }
+    TestDataset data = TestDataset(3, make_sequence(50, 0.1, 40), make_sequence(0, 0.1, 300))
+                           .add_variable("v", type, values, {0, 2, 0});
+    data.dataset.variables[0].packings.push_back({1, 1, 0});
+    data.dataset.variables[0].packings.push_back({2, 0.5, 0});
+    for (const double resolution : {0.07, 0.23, 0.7, 1.9}) {
+      const TestChain chain =
+          plan_chain(data, format_regrid(fmt::format(R"("resolution": {})", resolution)));
+      for_each_simd_target([&] {
+        EXPECT_THAT(chain.run({.max_source_buffer_rows = 3}).at("v"),
+                    Each(testing::AnyOf(-14, value, value / 2, testing::IsNan())));
+      });
+    }
+  }
+}
+
 TEST(RegridTest, OmitsTargetCellsInALongitudeGap) {
   const TestDataset data = make_row(make_sequence(5, 10, 30), make_sequence(1, 1, 30));
 

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "filters/common/deterministic_math.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "filters/regrid/row_means.cc"
 #include <hwy/foreach_target.h>
 
+#include "filters/common/occupied_groups-inl.h"
 #include "filters/regrid/sums-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -19,64 +22,110 @@ using BlockVector = hn::Vec<BlockTag>;
 constexpr BlockTag kBlock;
 constexpr std::int64_t kBlockLanes = hn::MaxLanes(kBlock);
 
-/// Adds the lanes of each argument that are `kDistance` apart. The sums of `first` go to the lower
-/// lane of each pair, and those of `second` to the upper one. Narrower vectors are just added.
-template <std::int64_t kDistance, typename Tag = BlockTag>
-HWY_INLINE BlockVector add_lane_pairs(hn::Vec<Tag> first, hn::Vec<Tag> second) {
-  // Unqualified, because the scalar instruction set does not declare these functions.
-  if constexpr (kDistance >= kBlockLanes) {
-    return hn::Add(first, second);
-  } else if constexpr (kDistance == 2) {
-    return hn::Add(ConcatUpperLower(Tag(), second, first), ConcatLowerUpper(Tag(), second, first));
-  } else {
-    return hn::Add(InterleaveLower(Tag(), first, second), InterleaveUpper(Tag(), first, second));
+/// Combines the taps of a cell into the sums of RowSums::values and RowSums::weights.
+template <bool kIsFinite>
+struct TapAddition {
+  static HWY_INLINE BlockVector get_identity() { return hn::Zero(kBlock); }
+  static HWY_INLINE BlockVector combine(BlockVector left, BlockVector right) {
+    return hn::Add(left, right);
   }
-}
-
-/// Returns the sums over the blocks of target cell `cell` of one vector of taps, from `position`
-/// on. `kBlockCount` is columns.blocks_per_cell, or 0 if that is not a constant.
-template <bool kIsFinite, std::size_t kBlockCount>
-HWY_INLINE Sums<BlockVector> sum_blocks(const RowSums& sums, const TargetColumns& columns,
-                                        std::size_t cell, std::size_t position) {
-  const std::size_t block_count = kBlockCount > 0 ? kBlockCount : columns.blocks_per_cell;
-  const std::int32_t* const offsets = &columns.block_offsets[cell * block_count];
-  const double* const weights = &columns.block_weights[cell * block_count * kTapBlockSize];
-  Sums<BlockVector> total{hn::Zero(kBlock), hn::Zero(kBlock)};
-#pragma GCC unroll 3
-  for (std::size_t block = 0; block < block_count; ++block) {
-    const BlockVector taps = hn::Load(kBlock, weights + block * kTapBlockSize + position);
-    const std::size_t offset = offsets[block] + position;
+  static HWY_INLINE Sums<BlockVector> add_block(Sums<BlockVector> total, const RowSums& sums,
+                                                std::size_t offset, BlockVector taps) {
     BlockVector values = hn::LoadU(kBlock, sums.values + offset);
     if constexpr (!kIsFinite) {
       // A zero weight does not cancel the infinity of another target cell.
       values = hn::IfThenElseZero(hn::Gt(taps, hn::Zero(kBlock)), values);
     }
-    total = {multiply_add(values, taps, total.values),
-             multiply_add(hn::LoadU(kBlock, sums.weights + offset), taps, total.weights)};
+    return {multiply_add(values, taps, total.values),
+            multiply_add(hn::LoadU(kBlock, sums.weights + offset), taps, total.weights)};
+  }
+};
+
+/// Combines them into the minima of RowSums::minima and RowSums::negated_maxima.
+struct TapMinimum {
+  static HWY_INLINE BlockVector get_identity() { return hn::Set(kBlock, kInfinity); }
+  static HWY_INLINE BlockVector combine(BlockVector left, BlockVector right) {
+    return hn::Min(left, right);
+  }
+  static HWY_INLINE Sums<BlockVector> add_block(Sums<BlockVector> total, const RowSums& sums,
+                                                std::size_t offset, BlockVector taps) {
+    const auto is_tap = hn::Gt(taps, hn::Zero(kBlock));
+    const auto extend = [&](BlockVector minima, const double* array) HWY_ATTR {
+      return hn::IfThenElse(is_tap, hn::Min(minima, hn::LoadU(kBlock, array + offset)), minima);
+    };
+    return {extend(total.values, sums.minima), extend(total.weights, sums.negated_maxima)};
+  }
+};
+
+/// Combines the lanes of each argument that are `kDistance` apart. The results of `first` go to the
+/// lower lane of each pair, and those of `second` to the upper one. Narrower vectors are just
+/// combined.
+template <typename Operation, std::int64_t kDistance, typename Tag = BlockTag>
+HWY_INLINE BlockVector combine_lane_pairs(hn::Vec<Tag> first, hn::Vec<Tag> second) {
+  // Unqualified, because the scalar instruction set does not declare these functions.
+  if constexpr (kDistance >= kBlockLanes) {
+    return Operation::combine(first, second);
+  } else if constexpr (kDistance == 2) {
+    return Operation::combine(ConcatUpperLower(Tag(), second, first),
+                              ConcatLowerUpper(Tag(), second, first));
+  } else {
+    return Operation::combine(InterleaveLower(Tag(), first, second),
+                              InterleaveUpper(Tag(), first, second));
+  }
+}
+
+/// Combines the blocks of target cell `cell` in one vector of taps, from `position` on.
+/// `kBlockCount` is columns.blocks_per_cell, or 0 if that is not a constant.
+template <typename Operation, std::size_t kBlockCount>
+HWY_INLINE Sums<BlockVector> combine_blocks(const RowSums& sums, const TargetColumns& columns,
+                                            std::size_t cell, std::size_t position) {
+  const std::size_t block_count = kBlockCount > 0 ? kBlockCount : columns.blocks_per_cell;
+  const std::int32_t* const offsets = &columns.block_offsets[cell * block_count];
+  const double* const weights = &columns.block_weights[cell * block_count * kTapBlockSize];
+  Sums<BlockVector> total{Operation::get_identity(), Operation::get_identity()};
+#pragma GCC unroll 3
+  for (std::size_t block = 0; block < block_count; ++block) {
+    total = Operation::add_block(total, sums, offsets[block] + position,
+                                 hn::Load(kBlock, weights + block * kTapBlockSize + position));
   }
   return total;
 }
 
-/// With the default `kDistance`, returns the sums of the kBlockLanes target cells from `cell` on.
+/// With the default `kDistance`, returns the results of the kBlockLanes target cells from `cell`
+/// on.
 ///
 /// Each instruction set adds in the same order: over the blocks of a cell, then the positions in a
 /// block that are 1 apart, then 2. Where those are lanes of one vector, the addition also merges
 /// the vectors of two cells.
-template <bool kIsFinite, std::size_t kBlockCount, std::int64_t kDistance = kTapBlockSize / 2>
-HWY_INLINE Sums<BlockVector> sum_taps(const RowSums& sums, const TargetColumns& columns,
-                                      std::size_t cell, std::size_t position = 0) {
+template <typename Operation, std::size_t kBlockCount, std::int64_t kDistance = kTapBlockSize / 2>
+HWY_INLINE Sums<BlockVector> combine_taps(const RowSums& sums, const TargetColumns& columns,
+                                          std::size_t cell, std::size_t position = 0) {
   if constexpr (kDistance == 0) {
-    return sum_blocks<kIsFinite, kBlockCount>(sums, columns, cell, position);
+    return combine_blocks<Operation, kBlockCount>(sums, columns, cell, position);
   } else {
     constexpr bool kMergesCells = kDistance < kBlockLanes;
     const auto first =
-        sum_taps<kIsFinite, kBlockCount, kDistance / 2>(sums, columns, cell, position);
-    const auto second = sum_taps<kIsFinite, kBlockCount, kDistance / 2>(
+        combine_taps<Operation, kBlockCount, kDistance / 2>(sums, columns, cell, position);
+    const auto second = combine_taps<Operation, kBlockCount, kDistance / 2>(
         sums, columns, cell + (kMergesCells ? kDistance : 0),
         position + (kMergesCells ? 0 : kDistance));
-    return {add_lane_pairs<kDistance>(first.values, second.values),
-            add_lane_pairs<kDistance>(first.weights, second.weights)};
+    return {combine_lane_pairs<Operation, kDistance>(first.values, second.values),
+            combine_lane_pairs<Operation, kDistance>(first.weights, second.weights)};
   }
+}
+
+/// Returns the results of one vector of target cells.
+template <typename Operation, std::size_t kBlockCount>
+HWY_INLINE Sums<DoubleVector> combine_cells(const RowSums& sums, const TargetColumns& columns,
+                                            std::size_t cell) {
+  const auto lower = combine_taps<Operation, kBlockCount>(sums, columns, cell);
+#if HWY_TARGET <= HWY_AVX3
+  const auto upper = combine_taps<Operation, kBlockCount>(sums, columns, cell + kBlockLanes);
+  return {hn::Combine(kDoubles, upper.values, lower.values),
+          hn::Combine(kDoubles, upper.weights, lower.weights)};
+#else
+  return lower;
+#endif
 }
 
 /// Sums one vector of target cells from their blocks.
@@ -84,14 +133,7 @@ template <bool kIsFinite, std::size_t kBlockCount>
 struct BlockKernel {
   static HWY_INLINE Sums<DoubleVector> sum_cells(const RowSums& sums, const TargetColumns& columns,
                                                  std::size_t cell) {
-    const auto lower = sum_taps<kIsFinite, kBlockCount>(sums, columns, cell);
-#if HWY_TARGET <= HWY_AVX3
-    const auto upper = sum_taps<kIsFinite, kBlockCount>(sums, columns, cell + kBlockLanes);
-    return {hn::Combine(kDoubles, upper.values, lower.values),
-            hn::Combine(kDoubles, upper.weights, lower.weights)};
-#else
-    return lower;
-#endif
+    return combine_cells<TapAddition<kIsFinite>, kBlockCount>(sums, columns, cell);
   }
 };
 
@@ -166,24 +208,26 @@ struct PairKernel {
 };
 #endif
 
-/// A mean within this many ulp of an integer is rounded to it. This exceeds the error of sums over
-/// tens of thousands of rows and columns, and is at most 4e-12 of the mean.
+/// A mean within this many ulp of a possible stored value is rounded to it. This exceeds the error
+/// of sums over tens of thousands of rows and columns, and is at most 4e-12 of the mean.
 constexpr std::uint64_t kMaxRoundingUlps = 16384;
-/// The mantissa bits that are zero in every 16-bit integer, less those of the rounding error.
-constexpr std::uint64_t kFractionBits = (std::uint64_t{1} << (53 - 16)) - 2 * kMaxRoundingUlps;
 
 /// The constants of one row of means.
 struct MeanSettings {
   double row_threshold_factor = 0;
   double stored_zero = 0;
+  /// The mantissa bits that are zero in every stored value, less those of the rounding error. 0
+  /// for float64, whose means are clamped instead.
+  std::uint64_t fraction_bits = 0;
 };
 
-/// Rounds a mean that is within rounding error of an integer, so that the mean of equal packed
-/// values decodes exactly as they do.
-HWY_INLINE DoubleVector round_near_integers(DoubleVector means) {
+/// Rounds a mean that is within rounding error of a number with the precision of the stored values.
+/// The mean then lies within their range, and that of equal values decodes exactly as they do.
+HWY_INLINE DoubleVector round_near_stored_values(DoubleVector means, const MeanSettings& settings) {
   constexpr VectorTag<std::uint64_t> kBits;
   const auto biased = hn::Add(hn::BitCast(kBits, means), hn::Set(kBits, kMaxRoundingUlps));
-  const auto is_near = hn::Eq(hn::And(biased, hn::Set(kBits, kFractionBits)), hn::Zero(kBits));
+  const auto is_near =
+      hn::Eq(hn::And(biased, hn::Set(kBits, settings.fraction_bits)), hn::Zero(kBits));
   const auto rounded = hn::And(biased, hn::Set(kBits, -2 * kMaxRoundingUlps));
   return hn::BitCast(kDoubles, hn::IfThenElse(is_near, rounded, hn::BitCast(kBits, means)));
 }
@@ -199,7 +243,9 @@ HWY_INLINE std::uint8_t write_group(const RowSums& sums, const TargetColumns& co
     const Sums<DoubleVector> total = Kernel::sum_cells(sums, columns, cell);
     const DoubleVector means = hn::Div(total.values, total.weights);
     // The sign of a sum that underflows to zero would depend on the number of padding taps.
-    hn::Store(hn::Add(kIsInteger ? round_near_integers(means) : means,
+    hn::Store(hn::Add(kIsInteger || settings.fraction_bits != 0
+                          ? round_near_stored_values(means, settings)
+                          : means,
                       hn::Set(kDoubles, settings.stored_zero)),
               kDoubles, output + cell);
     const DoubleVector min_weights = hn::Mul(hn::Set(kDoubles, settings.row_threshold_factor),
@@ -223,6 +269,30 @@ void write_means(const RowSums& row_sums, const TargetColumns& target_columns,
     reinterpret_cast<std::uint8_t*>(output.validity)[group] = write_group<kIsInteger, Kernel>(
         sums, columns, settings, group, static_cast<double*>(output.values));
   });
+}
+
+/// Rounding can move a mean of float64 values outside their range. Clamping it to that range makes
+/// the mean of equal values exact.
+template <std::size_t kBlockCount>
+void clamp_means(const RowSums& row_sums, const TargetColumns& target_columns,
+                 MutableColumn output) {
+  const RowSums sums = row_sums;
+  const TargetColumns columns = target_columns;
+  const std::uint64_t* const validity[] = {output.validity};
+  const std::size_t word_count = columns.word_windows.size();
+  for (std::size_t word = 0; word < word_count; word += 8) {
+    visit_set_bits(find_occupied_groups(validity, word, word_count), [&](int group) HWY_ATTR {
+      for (std::int64_t offset = 0; offset < kTargetGroupSize; offset += kDoubleLaneCount) {
+        const std::size_t cell = (8 * word + group) * kTargetGroupSize + offset;
+        const auto [minima, negated_maxima] =
+            combine_cells<TapMinimum, kBlockCount>(sums, columns, cell);
+        double* const means = static_cast<double*>(output.values) + cell;
+        const DoubleVector clamped = select_smaller(
+            select_larger(hn::Load(kDoubles, means), minima), hn::Neg(negated_maxima));
+        hn::Store(hn::Add(clamped, hn::Zero(kDoubles)), kDoubles, means);
+      }
+    });
+  }
 }
 
 template <bool kIsInteger, template <bool, std::size_t> typename Kernel, std::size_t... kIndices>
@@ -255,7 +325,16 @@ void compute_row_means(const RowSums& sums, const TargetColumns& columns,
                        double row_threshold_factor, DataType source_type, MutableColumn output) {
   const auto writer = is_floating_point(source_type) ? select_mean_writer<false>(columns)
                                                      : select_mean_writer<true>(columns);
-  writer(sums, columns, {row_threshold_factor, static_cast<double>(sums.stored_zero)}, output);
+  const int stored_bit_count = source_type == DataType::float32 ? 24 : 16;
+  const std::uint64_t fraction_bits =
+      source_type == DataType::float64
+          ? 0
+          : (std::uint64_t{1} << (53 - stored_bit_count)) - 2 * kMaxRoundingUlps;
+  writer(sums, columns,
+         {row_threshold_factor, static_cast<double>(sums.stored_zero), fraction_bits}, output);
+  if (source_type == DataType::float64) {
+    (columns.blocks_per_cell == 1 ? clamp_means<1> : clamp_means<0>)(sums, columns, output);
+  }
 }
 
 }  // namespace nearcut::HWY_NAMESPACE

@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "filters/common/deterministic_math.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "filters/regrid/row_sums.cc"
 #include <hwy/foreach_target.h>
@@ -30,6 +32,10 @@ HWY_INLINE void replace_occupied_groups(const RowSums& sums, std::size_t word_in
     for (std::size_t offset = 0; offset < kSourceGroupSize; offset += kLanes) {
       hn::Store(hn::Zero(kDoubles), kDoubles, sums.values + first + offset);
       hn::Store(hn::Zero(kDoubles), kDoubles, sums.weights + first + offset);
+      if (sums.minima != nullptr) {
+        hn::Store(hn::Set(kDoubles, kInfinity), kDoubles, sums.minima + first + offset);
+        hn::Store(hn::Set(kDoubles, kInfinity), kDoubles, sums.negated_maxima + first + offset);
+      }
     }
   }
 }
@@ -58,6 +64,9 @@ class RowPass {
   template <bool kIsContinued>
   HWY_INLINE void accumulate_group(std::size_t group, const RowSums& sums) const {
     Sums<DoubleVector> totals[kSourceGroupSize / kLanes];
+    if constexpr (std::is_same_v<T, double>) {
+      extend_bounds<kIsContinued>(group, sums);
+    }
 #pragma GCC unroll 8
     for (std::size_t row = 0; row < kRowCount; ++row) {
       const std::uint8_t bits = reinterpret_cast<const std::uint8_t*>(validity_[row])[group];
@@ -89,6 +98,29 @@ class RowPass {
   }
 
  private:
+  /// The sign of a zero and a NaN may depend on the instruction set, but change no mean.
+  template <bool kIsContinued>
+  HWY_INLINE void extend_bounds(std::size_t group, const RowSums& sums) const {
+#pragma GCC unroll 2
+    for (std::int64_t bit = 0; bit < kSourceGroupSize; bit += kLanes) {
+      const std::size_t x = group * kSourceGroupSize + bit;
+      const DoubleVector infinities = hn::Set(kDoubles, kInfinity);
+      DoubleVector minima = kIsContinued ? hn::Load(kDoubles, sums.minima + x) : infinities;
+      DoubleVector maxima =
+          hn::Neg(kIsContinued ? hn::Load(kDoubles, sums.negated_maxima + x) : infinities);
+#pragma GCC unroll 8
+      for (std::size_t row = 0; row < kRowCount; ++row) {
+        const std::uint8_t bits = reinterpret_cast<const std::uint8_t*>(validity_[row])[group];
+        const DoubleMask is_valid = convert_bits_to_mask(bits >> bit);
+        const DoubleVector cells = load_as_doubles(values_[row] + x);
+        minima = hn::IfThenElse(is_valid, hn::Min(minima, cells), minima);
+        maxima = hn::IfThenElse(is_valid, hn::Max(maxima, cells), maxima);
+      }
+      hn::Store(minima, kDoubles, sums.minima + x);
+      hn::Store(hn::Neg(maxima), kDoubles, sums.negated_maxima + x);
+    }
+  }
+
   DoubleVector stored_zero_;
   DoubleVector weights_[kRowCount];
   const T* values_[kRowCount];
@@ -101,7 +133,14 @@ template <typename T, std::size_t kRowCount, bool kIsContinued>
 HWY_NOINLINE void accumulate_pass(const SourceRows& source, std::size_t tap_index,
                                   const RowSums& output) {
   // A copy of the whole structure would wait for the stores of its members.
-  const RowSums sums{output.values, output.weights, output.occupied_groups, output.source_width};
+  constexpr bool kHasBounds = std::is_floating_point_v<T>;
+  const RowSums sums{output.values,
+                     output.weights,
+                     output.occupied_groups,
+                     output.source_width,
+                     0,
+                     kHasBounds ? output.minima : nullptr,
+                     output.negated_maxima};
   const RowPass<T, kRowCount> pass(source, &source.taps[tap_index],
                                    get_row_word_count(sums.source_width), output.stored_zero);
   for (std::int64_t word = 0; word + 1 < get_group_word_count(sums.source_width); ++word) {
@@ -133,8 +172,8 @@ void accumulate_typed_rows(const SourceRows& source, const RowSums& sums, bool i
 }  // namespace
 
 void clear_row_sums(const RowSums& row_sums) {
-  const RowSums sums{row_sums.values, row_sums.weights, row_sums.occupied_groups};
-  for (std::int64_t word = get_group_word_count(row_sums.source_width) - 1; word-- > 0;) {
+  const RowSums sums = row_sums;
+  for (std::int64_t word = get_group_word_count(sums.source_width) - 1; word-- > 0;) {
     replace_occupied_groups(sums, word, 0);
   }
 }

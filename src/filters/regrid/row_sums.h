@@ -24,6 +24,10 @@ struct RowSums {
   /// Is subtracted from each stored value, so that the rounding error of a mean is relative to its
   /// decoded value. In the range of the stored type, and 0 unless that is_summed_as_integer().
   std::int32_t stored_zero = 0;
+  /// Unless is_summed_as_integer(), two further arrays: the least valid float64 value of each
+  /// column, and the negated greatest. They hold infinity in place of the zeros.
+  double* minima = nullptr;
+  double* negated_maxima = nullptr;
 };
 
 /// Values of the other types are decoded before they are summed.

@@ -5,10 +5,10 @@
 #include <limits>
 
 #include "filters/common/column_kernels.h"
+#include "filters/common/deterministic_math.h"
 #include "filters/common/output_buffer.h"
 #include "filters/regrid/compressed_rows.h"
 #include "filters/regrid/row_means.h"
-#include "filters/regrid/value_bounds.h"
 #include "filters/regrid/weight_matching.h"
 
 namespace nearcut {
@@ -98,8 +98,8 @@ class WeightedMeanFilter final : public Filter {
     }
     for (std::size_t index = 0; index < input_schema_.variables.size(); ++index) {
       if (!is_summed_as_integer(input_schema_.variables[index].column_type)) {
-        sums_[index].bounds = arena.allocate_array<double>(
-            open_row_count_ * 2 * get_row_stride(source_region_.lon.size()));
+        sums_[index].bounds =
+            arena.allocate_array<double>(open_row_count_ * 2 * get_sum_array_size());
         sums_[index].decoded_values =
             arena.allocate_array<double>(get_max_buffer_cells(source_region_));
       }
@@ -130,6 +130,7 @@ class WeightedMeanFilter final : public Filter {
     for (const SumRing& ring : sums_) {
       std::ranges::fill(ring.arrays, 0);
       std::ranges::fill(ring.occupied_groups, 0);
+      std::ranges::fill(ring.bounds, kInfinity);
     }
     return {};
   }
@@ -155,10 +156,6 @@ class WeightedMeanFilter final : public Filter {
         compute_row_means(accumulate_row(input, index, next_row_), columns_,
                           weights_.row_threshold_factors[next_row_], input.columns[index].type,
                           output_buffer_.get_next_row(index));
-        if (!sums_[index].bounds.empty()) {
-          clamp_row_means(get_bounds(index, next_row_), weights_.mapping.lon, target_lon_,
-                          source_region_.lon.begin, output_buffer_.get_next_row(index));
-        }
         output_buffer_.copy_packing(index, input.columns[index]);
         if (index >= source.columns.size()) {
           scale_to_whole_cells(static_cast<double*>(output_buffer_.get_next_row(index).values));
@@ -202,12 +199,6 @@ class WeightedMeanFilter final : public Filter {
     }
   }
 
-  ValueBounds get_bounds(std::size_t variable_index, std::int64_t row) const {
-    const std::int64_t stride = get_row_stride(source_region_.lon.size());
-    const auto arrays = sums_[variable_index].bounds.subspan(row % open_row_count_ * 2 * stride);
-    return {arrays.first(stride), arrays.subspan(stride, stride)};
-  }
-
   /// Adds for each column one that is 1 in its valid cells and 0 in the others.
   void add_indicator_columns(const Buffer& source) {
     set_all_valid(source.lon.size(), all_cells_);
@@ -244,9 +235,13 @@ class WeightedMeanFilter final : public Filter {
     const std::int64_t slot = open_row_count_ > 1 ? row % open_row_count_ : 0;
     double* values = &ring.arrays[kRowSumPadding + slot * 2 * get_sum_array_size()];
     const Column& column = input.columns[variable_index];
-    const RowSums sums{values, values + get_sum_array_size(),
-                       &ring.occupied_groups[slot * get_group_word_count(input.lon.size())],
-                       input.lon.size(), ring.stored_zero};
+    RowSums sums{values, values + get_sum_array_size(),
+                 &ring.occupied_groups[slot * get_group_word_count(input.lon.size())],
+                 input.lon.size(), ring.stored_zero};
+    if (!ring.bounds.empty()) {
+      sums.minima = &ring.bounds[slot * 2 * get_sum_array_size()];
+      sums.negated_maxima = sums.minima + get_sum_array_size();
+    }
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     auto first = taps.begin();
     auto last = taps.end();
@@ -259,11 +254,8 @@ class WeightedMeanFilter final : public Filter {
     const bool is_continued = first != taps.begin();
     if (input.compressed_rows != nullptr) {
       input.compressed_rows->accumulate_rows(variable_index, source.taps, sums, is_continued);
-      return sums;
-    }
-    accumulate_source_rows(source, sums, is_continued);
-    if (!ring.bounds.empty()) {
-      extend_value_bounds(source, get_bounds(variable_index, row), is_continued);
+    } else {
+      accumulate_source_rows(source, sums, is_continued);
     }
     return sums;
   }
