@@ -24,9 +24,10 @@ trigger, which passed. [H13](h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O1, O2, VB4, O6, U16, S2, S5, U1, U6, VW2, TH2, TK2, TK5, TK6, TK7, TK8, TK10, VK6, VK8, TP9, H8 and H13 have an expected failure
+C8, C14, O1, O2, VB4, O6, U16, S2, S5, U1, U6, VW2, TH2, TP9, H8 and H13 have an expected failure
 beside their other tests.
-So have VZ6 and VZ7. The remainders of TO2, LQ3, TM1, TM8, TM9, VB3, VC3 and VC4 have none. The original case of TO3 was not confirmed as fixed.
+So have VZ6 and VZ7. So have the remainders of LQ3, TM8, TM9 and VB3. Those of TO2, TM1, VC3 and VC4 have none. TO2 and VC4 need a race, and an attempt
+at TM1 with a disk that failed from the start did not reproduce it. The original case of TO3 was not confirmed as fixed.
 [K23](k23-storage-link-shares.md) has an expected failure: many small queries get several shares of a very slow storage link.
 
 ## Leads
@@ -42,8 +43,7 @@ These come from reading or from a single run, and have no test.
 - Part `operator tools`: after the loss of a rack, `remove` is refused and `drain` exits with 1 although it is applied. A disk
   that is full during the upgrade keeps its old label. A client of 0.1.0 deleted a dataset of 0.1.0 without a write token. A restore
   from a snapshot drops the mount and removal records.
-- Part `clients`: bounds that remain after a shift of `time` by a day, or of `lon` by 180 degrees, apply without a warning. A
-  `derive` of a spatial sum of kelvins was converted to `degC km2` without the offset.
+- Part `clients`: a `derive` of a spatial sum of kelvins was converted to `degC km2` without the offset.
 - Part `user and catalog fixes`: a gateway of an earlier release answers `/ready` with 200. After an interrupted `user delete`,
   `user add` removes a restriction that was made in between.
 - Part `collection and source fixes`: a peer that drops large packets can use up each pass's time for blob confirmations.

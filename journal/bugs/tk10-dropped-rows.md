@@ -6,11 +6,10 @@
 
 **Cause.** Without bounds, the two rows beside the gap reached to its midpoint.
 
-**Fix.** Open. An attempt treated a distance of twice the adjacent spacings as a gap. Rounded coordinates have such
+**First attempt.** An attempt treated a distance of twice the adjacent spacings as a gap. Rounded coordinates have such
 distances too ([VK1](vk1-quantized-spacing.md)), so it was reverted. Without bounds, the file does not state whether
 cells are absent, and a refusal would exclude ordinary irregular grids.
 
-**Cost and limits.** Ingest warns. A source with bounds, or with missing values instead of dropped rows, has the correct
-area.
+**Fix.** Replaced by the [source profile](../design/source-profile.md): a gap in an axis without bounds is a question, unless the gaps recur like those of rounded coordinates.
 
-**Test.** `test_ingest_processed_sources.py -k dropped_cells`
+**Test.** `test_ingest_processed_sources.py -k "gap_without_bounds or irregular_cells"`

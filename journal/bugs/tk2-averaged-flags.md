@@ -6,10 +6,8 @@
 
 **Cause.** Any fractional value made the `flag_values` sentinels.
 
-**Fix.** A value between flags that are numbered closely from 0 or 1 is no such evidence.
+**First fix.** A value between flags that are numbered closely from 0 or 1 is no such evidence.
 
-**Cost and limits.** Affected datasets must be ingested again. Categories with other numbers, such as 10, 20 and 30,
-cannot be distinguished from sentinels once they are averaged, and need `--fill-value`. An interpolation that overshoots
-the extreme flags still makes them sentinels ([VK9](vk9-rounded-flags.md)).
+**Fix.** Replaced by the [source profile](../design/source-profile.md): categories numbered from 0 or 1 stay valid, also after an overshoot. Other flags among further values are a question.
 
-**Test.** `test_ingest_processed_sources.py -k "averaged_flag"`
+**Test.** `test_ingest_processed_sources.py -k "averaged_flag or sparse_flags"`

@@ -7,11 +7,11 @@
 
 **Cause.** For input without bounds, CDO writes the first and last input times as bounds.
 
-**Fix.** Open. An attempt extended bounds that lacked at most 6 hours of a day, 1 day of a month or 31 days of a year.
+**First attempt.** An attempt extended bounds that lacked at most 6 hours of a day, 1 day of a month or 31 days of a year.
 It replaced exact bounds ([VK3](vk3-exact-cdo-bounds.md)) and gave appended steps more weight than stored ones
 ([VK4](vk4-mixed-bounds.md)), so it was reverted. The file does not state the step of CDO's input, and a refusal
 would stop ordinary feeds.
 
-**Cost and limits.** Ingest warns. A dataset that is created with `--attribute time:bounds=` has correct durations.
+**Fix.** Replaced by the [source profile](../design/source-profile.md): the dataset stores that its durations are ambiguous, and refuses duration weights until `--step-period` decides.
 
-**Test.** `test_ingest_processed_sources.py -k "cdo_mean"`
+**Test.** `test_ingest_processed_sources.py -k "cdo_means"`

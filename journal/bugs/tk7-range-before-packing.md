@@ -8,12 +8,10 @@ as unsigned.
 **Cause.** The fix of [I2](i2-valid-range-type.md) refused a range that the type cannot hold in unpacked units only
 if it removed nearly all values.
 
-**Fix.** A floating-point range is refused if it removes over 1% of the values, of which over 16 are distinct; sentinels
+**First fix.** A floating-point range is refused if it removes over 1% of the values, of which over 16 are distinct; sentinels
 and outliers do neither. So is a range of the stored type if `history` names packing by `ncpdq`, which left 27,025 of
 691,150 OISST cells. [VK2](vk2-signedness.md) describes when the range implies an unsigned type.
 
-**Cost and limits.** Such variables are read once more, unless `--valid-range` is given. A range that removes fewer
-values still applies to the stored values, as CF defines. So does a stale range of the stored type in a file without
-that history. `--valid-range V=ignore` avoids it.
+**Fix.** Replaced by the [source profile](../design/source-profile.md): a range of any type that removes measurements from a sample is a question.
 
-**Test.** `test_ingest_processed_sources.py -k "before_packing or before_repacking or removes_sentinels"`
+**Test.** `test_ingest_processed_sources.py -k "before_packing or before_repacking or signedness"`

@@ -6,12 +6,10 @@
 
 **Cause.** One value inside a 32-bit or 64-bit range confirmed it.
 
-**Fix.** A range that removes measurements, as [TK7](tk7-range-before-packing.md) defines them, must also contain
+**First fix.** A range that removes measurements, as [TK7](tk7-range-before-packing.md) defines them, must also contain
 most values and be within ten times their magnitude. Refusing every such range was rejected, because humidities often
 exceed an intended 0 to 100.
 
-**Cost and limits.** A variable whose range is far wider than its values is read once more, unless `--valid-range` is
-given. A stale range that starts at 0 still removes negative values, with a warning
-([VK10](vk10-refusals-and-pentads.md)).
+**Fix.** Replaced by the [source profile](../design/source-profile.md): a range from 0 is a question like any other.
 
 **Test.** `test_ingest_processed_sources.py -k "wide_integer"`

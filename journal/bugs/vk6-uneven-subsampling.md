@@ -6,9 +6,9 @@
 
 **Cause.** The fix of [TK3](tk3-bounds-of-other-resolution.md) needs evenly spaced cells.
 
-**Fix.** Open. A selection of cells with correct bounds has the same metadata, so ignoring the bounds would give it
+**First attempt.** A selection of cells with correct bounds has the same metadata, so ignoring the bounds would give it
 wrong areas, and a refusal would exclude it. Neither was implemented.
 
-**Cost and limits.** Ingest warns if most cells do not adjoin, and names `--attribute lat:bounds=`.
+**Fix.** Replaced by the [source profile](../design/source-profile.md): bounds of which many do not adjoin are a question.
 
-**Test.** `test_ingest_processed_sources.py -k "unevenly"`
+**Test.** `test_ingest_processed_sources.py -k "detached_cells"`

@@ -6,9 +6,8 @@
 
 **Cause.** That of [TK6](tk6-cdo-bounds.md).
 
-**Fix.** Open. The attempt at TK6 was reverted, and these files state even less.
+**First attempt.** The attempt at TK6 was reverted, and these files state even less.
 
-**Cost and limits.** Ingest warns and names `--attribute time:bounds=`. A file of one step causes no warning unless its
-`frequency` is `day`, `mon` or `year`.
+**Fix.** Replaced by the [source profile](../design/source-profile.md): as for [TK6](tk6-cdo-bounds.md).
 
-**Test.** `test_ingest_processed_sources.py -k "cdo_mean"`
+**Test.** `test_ingest_processed_sources.py -k "cdo_means"`

@@ -1,5 +1,7 @@
 # Metadata that contradicts the data
 
+The [source profile](source-profile.md) has replaced the decisions by values that this entry describes.
+
 ## Problem
 
 Release ab8f75c trusted each attribute by itself. Minimal files from the list of pitfalls gave wrong

@@ -196,8 +196,20 @@ def test_repeated_restore_uses_the_copy_from_before_the_first_one(cluster):
     assert read_values(cluster) == [*range(5)]
 
 
-@pytest.mark.parametrize(("days", "option"), [([5], "--append"), ([4, 5], "--update")])
-def test_restored_version_is_readable_while_a_holder_of_a_collected_blob_is_down(days, option):
+VB3 = pytest.mark.xfail(reason="VB3: later steps were corrected", raises=TimeoutError)
+
+
+@pytest.mark.parametrize(
+    ("days", "option", "is_corrected_later"),
+    [
+        ([5], "--append", False),
+        ([4, 5], "--update", False),
+        pytest.param([5], "--append", True, marks=[VB3, pytest.mark.opt_in]),
+    ],
+)
+def test_restored_version_is_readable_while_a_holder_of_a_collected_blob_is_down(
+    days, option, is_corrected_later
+):
     settings = SETTINGS | {"repair_delay_seconds": 3}
     with start_cluster(3, 1, settings=settings) as cluster, contextlib.ExitStack() as cleanup:
         ingest_days(cluster, range(5), "--segment-shape", "4,1,1")
@@ -205,6 +217,8 @@ def test_restored_version_is_readable_while_a_holder_of_a_collected_blob_is_down
         ingest_days(cluster, days, option)
         back_up_catalog(cluster)
         ingest_days(cluster, range(6, 14), "--append")
+        if is_corrected_later:
+            ingest_days(cluster, [12], "--update", offset=100)
         expire_versions(cluster)
         down_id = next(path.parts[-3] for path in blob_paths if not path.exists())
 
@@ -313,3 +327,24 @@ def test_restore_prefers_the_copy_of_its_node_after_an_expiry(cluster):
     cluster.run("catalog", "restore", cluster.directory / "backup", "--config", config_path)
 
     assert not list_retired_versions(cluster)
+
+
+@pytest.mark.xfail(reason="TM8: the backup registers the gateway again", raises=AssertionError)
+def test_gateway_that_was_removed_after_the_backup_stays_removed():
+    with start_cluster(2, 2, settings=SETTINGS) as cluster:
+        kept, removed = cluster.get_nodes("compute")
+        ingest_days(cluster, range(2))
+        back_up_catalog(cluster)
+        cluster.kill_node(removed)
+
+        def is_removed():
+            return cluster.run("cluster", "remove", removed["id"], check=False).returncode == 0
+
+        wait_until(is_removed, "the gateway is removed")
+        empty_etcd(cluster)
+
+        arguments = ["restore", cluster.directory / "backup", "--config", kept["config_path"]]
+        cluster.run("catalog", *arguments)
+
+        assert read_key(cluster, f"catalog/members/records/{kept['id']}".encode())
+        assert not read_key(cluster, f"catalog/members/records/{removed['id']}".encode())

@@ -363,3 +363,27 @@ def test_queries_complete_when_their_plans_exceed_the_plan_pools(keep):
 
         assert {entry["result_bytes"] for entry in statistics} == {5 * 6000 * 8}
         cluster.assert_peak_memory_within(80 * 2**20)
+
+
+@pytest.mark.opt_in
+@pytest.mark.xfail(reason="LQ3: after a timeout, a gateway counts alone", raises=AssertionError)
+def test_late_quota_response_keeps_the_limit_of_queued_queries(cluster):
+    """One of the two gateways keeps the user's counts."""
+    user = add_user(cluster, "one_queued", "--max-running-queries=1", "--max-queued-queries=1")
+    statuses = []
+    for paused_index, node in enumerate(cluster.get_nodes("compute")):
+        wait_until(lambda: is_idle(cluster), "the user has no query")
+        with contextlib.ExitStack() as streams:
+            running, queued = (
+                streams.enter_context(
+                    contextlib.closing(user[paused_index].start_query(LARGE_QUERY))
+                )
+                for _ in range(2)
+            )
+            running.skip_to_frame("buffer")
+            queued.read_queue_position()
+            with cluster.pause_node(node):
+                response = user[1 - paused_index].send_request("POST", "/v1/query", LARGE_QUERY)
+                statuses.append(streams.enter_context(contextlib.closing(response)).status)
+
+    assert statuses == [429, 429]

@@ -16,7 +16,7 @@ from harness.replicas import (
     wait_until_replicated,
     wait_until_stored_twice,
 )
-from harness.testing.catalog_faults import empty_etcd
+from harness.testing.catalog_faults import empty_etcd, run_catalog_command
 
 DISK_BYTES = 4 << 20
 
@@ -186,6 +186,24 @@ def test_node_with_a_full_disk_adopts_a_restored_catalog(tmp_path):
         empty_etcd(cluster)
 
         cluster.run("catalog", "restore", tmp_path / "backup", *config)
+        cluster.start()
+
+        assert "sst" in cluster.run("dataset", "list").stdout
+
+
+@pytest.mark.opt_in
+@pytest.mark.xfail(reason="TM9: the node cannot save the discarded catalog", raises=RuntimeError)
+def test_node_with_a_full_disk_adopts_a_catalog_that_discards_its_writes(tmp_path):
+    with start_cluster_with_small_disks(tmp_path, 3, small_disk_count=1) as cluster:
+        generate_dataset(cluster, "sst")
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        cluster.run("user", "add", "discarded", "-o", tmp_path / "user")
+        fill_disk(cluster, cluster.get_nodes("storage")[0])
+        empty_etcd(cluster)
+        for node in cluster.get_nodes("storage", "compute"):
+            cluster.kill_node(node)
+
+        run_catalog_command(cluster, "restore", tmp_path / "backup", "--discard-newer-writes")
         cluster.start()
 
         assert "sst" in cluster.run("dataset", "list").stdout

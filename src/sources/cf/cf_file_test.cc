@@ -179,6 +179,18 @@ TEST(MeaningProposalTest, ATemperatureIsAbsoluteOnlyIfSomethingStatesIt) {
   }
 }
 
+TEST(MeaningProposalTest, CelsiusValuesAroundZeroMayBeAnAnomalyUnderItsFormerName) {
+  const auto propose_scale = [](double minimum, double maximum) {
+    DatasetVariable variable{"sst", float32, false, {{"units", "degC"}}, {{}}};
+    propose_variable_meaning(variable, std::pair(minimum, maximum));
+    return variable.scale;
+  };
+
+  EXPECT_EQ(propose_scale(-4, 5), VariableScale::unknown);
+  EXPECT_EQ(propose_scale(-1.8, 8), VariableScale::absolute);
+  EXPECT_EQ(propose_scale(-45, 40), VariableScale::absolute);
+}
+
 TEST(MeaningProposalTest, AnAngleIsADirectionIfItsNameStatesOne) {
   const auto is_direction = [](const char* name, const char* units) {
     return propose_meaning(name, {{"units", units}}, 10).kind == VariableKind::direction;

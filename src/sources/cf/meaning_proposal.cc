@@ -85,7 +85,10 @@ bool is_absolute_temperature(const DatasetVariable& variable,
   const bool is_kelvin = !units.empty() && are_units_equal(units, "K");
   const auto [minimum, maximum] = value_range.value_or(std::pair(std::nan(""), std::nan("")));
   // xarray keeps the names of a temperature for its anomaly.
-  if (is_kelvin && maximum < kMinAbsoluteKelvins) {
+  const double width = maximum - minimum;
+  const bool is_centred_on_zero =
+      width > 0 && width <= 2 * kMinUnnamedDegrees && 2 * std::abs(minimum + maximum) <= width;
+  if (is_kelvin ? maximum < kMinAbsoluteKelvins : !units.empty() && is_centred_on_zero) {
     return false;
   }
   const std::string long_name = get_text(variable, "long_name");

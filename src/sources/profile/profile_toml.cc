@@ -237,16 +237,19 @@ Result<SourceProfile> parse_source_profile(std::string_view text, std::string_vi
           read_enumerator<ValidRangeMode>(reader, "valid_range", kValidRangeModeNames),
       .time_pattern = reader.get_optional<std::string>("time_pattern").value_or(""),
       .step_period = read_enumerator<StepPeriod>(reader, "step_period", kStepPeriodNames)};
-  for (const auto& [key, option] :
-       {std::pair("cell_edges", "--cell-edges"), std::pair("rename", "--rename")}) {
-    const Json table = read_table(reader, key);
-    for (const auto& [name, value] : table.items()) {
-      if (const Status status =
-              apply_profile_option(option, name + "=" + convert_to_text(value), profile);
-          !status) {
-        reader.record_error(
-            fmt::format("'{}.{}' is invalid: {}", key, name, status.error().message));
-      }
+  const Json cell_edges = read_table(reader, "cell_edges");
+  for (const auto& [name, value] : cell_edges.items()) {
+    if (!apply_profile_option("--cell-edges", name + "=" + convert_to_text(value), profile)) {
+      reader.record_error(fmt::format("'cell_edges.{}' is {}; expected lat or lon with one of {}",
+                                      name, format_json(value), join_names(kCellEdgesNames)));
+    }
+  }
+  const Json new_names = read_table(reader, "rename");
+  for (const auto& [name, value] : new_names.items()) {
+    profile.new_names[name] = trim_whitespace(convert_to_text(value));
+    if (name.empty() || value.is_structured() || profile.new_names[name].empty()) {
+      reader.record_error(
+          fmt::format("'rename.{}' is {}; expected a name", name, format_json(value)));
     }
   }
   if (VariableProfile globals = read_attribute_fields(reader); globals != VariableProfile()) {
