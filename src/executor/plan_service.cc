@@ -269,7 +269,9 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
                                                    const Specification& specification,
                                                    JobDatasets datasets) {
   const auto locate_replicas =
-      [this, dataset = plan->sources.front().scan.dataset](const SegmentPosition& position) {
+      [this, dataset = plan->sources.front().scan.dataset](SegmentPosition position) {
+        // The tasks of a run share one scan, so they need the same first replica.
+        position.time -= position.time % dataset->layout.run_length;
         return data_.get_placement_map()->get_complete_holders(*dataset, position);
       };
   auto job = std::make_shared<PreparedJob>(std::move(plan), locate_replicas);

@@ -142,7 +142,9 @@ Result<Figures> measure_uneven_load(const UnevenLoad& load) {
       const auto [first, second] =
           groups[(run.time * stride + run.lat * archive.get_tiles_per_row() + run.lon) %
                  groups.size()];
-      return choose_replica_index(run) == 0 ? std::array{first, second} : std::array{second, first};
+      return choose_replica_index({.lat = run.lat, .lon = run.lon}) == 0
+                 ? std::array{first, second}
+                 : std::array{second, first};
     };
     world.add_client(job, {random.draw_time(0s, 200ms)});
   }
