@@ -5,6 +5,7 @@ import os
 from pathlib import Path
 
 from harness.cluster import Cluster, JsonObject, wait_until
+from harness.shard_files import get_data, get_format_version, get_parity_offset
 
 
 def list_shards(node: JsonObject, dataset_uuid: str = "*") -> set[Path]:
@@ -26,8 +27,15 @@ def read_shards(node: JsonObject) -> dict[Path, bytes]:
 
 
 def flip_middle_byte(path: Path) -> None:
-    contents = bytearray(path.read_bytes())
-    contents[len(contents) // 2] ^= 1
+    """In a shard, it also flips the parity of that byte, so only another replica can repair it."""
+    intact = path.read_bytes()
+    contents = bytearray(intact)
+    if get_format_version(intact) == 3:
+        offset = len(get_data(intact)) // 2
+        contents[offset] ^= 1
+        contents[get_parity_offset(intact, offset)] ^= 1
+    else:
+        contents[len(contents) // 2] ^= 1
     path.write_bytes(contents)
 
 

@@ -126,7 +126,10 @@ class StorageBenchmark {
             describe_shard(*dataset_, variable_index, get_segment_position(*dataset_, segment_id),
                            dataset_->extents[0]);
         NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, store_.stage_shard(shard.key));
-        return ShardWriter::create(shard, shards.emplace_back(std::move(staged)).get_output());
+        StagedShard& file = shards.emplace_back(std::move(staged));
+        return ShardWriter::create(
+            shard, file.get_output(), file.get_spool(),
+            choose_layer_rule(*dataset_, variable_index, dataset_->extents[0]));
       };
       NEARCUT_ASSIGN_OR_RETURN(ShardWriter sst, create_writer(0));
       NEARCUT_ASSIGN_OR_RETURN(ShardWriter quality_level, create_writer(1));

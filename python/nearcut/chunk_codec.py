@@ -1,6 +1,7 @@
 """Decodes the chunks of stored shards. docs/chunk-codec.md specifies the format."""
 
 import struct
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,6 +19,13 @@ def _unpack_bits(array: np.ndarray) -> np.ndarray:
     return np.unpackbits(array, axis=-1, bitorder="little").view(bool)
 
 
+class _Layer(NamedTuple):
+    #: Has the axes row and column.
+    cells: np.ndarray
+    #: Has the axes strip, row and column.
+    validity: np.ndarray
+
+
 class _FrameReader:
     """Reads the parts of one frame in order. Arrays of cells have the axes strip, row, column."""
 
@@ -32,9 +40,10 @@ class _FrameReader:
         self._row_count, self._column_count = last_row + 1, last_column + 1
         self._shape = (last_column // _STRIP_WIDTH + 1, self._row_count, _STRIP_WIDTH)
 
-    def read_cells(self) -> bytes:
+    def read_cells(self, upper: _Layer | None) -> _Layer:
         if self._kind == _RAW:
-            return self._read_elements(self._row_count * self._column_count).tobytes()
+            values = self._read_elements(self._row_count * self._column_count)
+            return _Layer(values.reshape(self._row_count, -1), np.zeros(self._shape, bool))
         self._read_elements(2)  # The extremes.
         if self._flags & _HAS_FILL:
             fill, validity = self._read_elements(1), self._read_bitmap()
@@ -42,9 +51,16 @@ class _FrameReader:
             fill = np.zeros(1, self._data_type)
             columns = np.arange(self._shape[0] * _STRIP_WIDTH).reshape(-1, 1, _STRIP_WIDTH)
             validity = np.broadcast_to(columns < self._column_count, self._shape)
+        if upper is not None:
+            validity = validity & ~upper.validity
         values = self._read_levels() if self._kind == _LEVELS else self._read_differences(validity)
-        rows = np.where(validity, values, fill).transpose(1, 0, 2).reshape(self._row_count, -1)
-        return rows[:, : self._column_count].astype(self._data_type).tobytes()
+        cells = self._join_strips(np.where(validity, values, fill)).astype(self._data_type)
+        if upper is not None:
+            cells = np.where(self._join_strips(upper.validity), upper.cells, cells)
+        return _Layer(cells, validity)
+
+    def _join_strips(self, strips: np.ndarray) -> np.ndarray:
+        return strips.transpose(1, 0, 2).reshape(self._row_count, -1)[:, : self._column_count]
 
     def _read_bytes(self, count: int) -> np.ndarray:
         if count > len(self._remaining):
@@ -111,6 +127,10 @@ class _FrameReader:
         return bases[:, None, None] + (differences << self._bit_count).cumsum(axis=1)
 
 
-def decode_chunk(frame: bytes) -> bytes:
-    """Returns the little-endian, row-major cells of a frame of the strip codec."""
-    return _FrameReader(frame).read_cells()
+def decode_chunk(frame: bytes, upper_frame: bytes = b"") -> bytes:
+    """Returns the little-endian, row-major cells of a frame of the strip codec, or of the lower
+    and the upper frame of a panel, of which one may be empty."""
+    upper = _FrameReader(upper_frame).read_cells(None) if upper_frame else None
+    if upper is not None and not frame:
+        return upper.cells.tobytes()
+    return _FrameReader(frame).read_cells(upper).cells.tobytes()

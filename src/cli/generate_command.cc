@@ -49,6 +49,9 @@ Status generate_dataset(const Arguments& arguments) {
       describe_synthetic_dataset(*arguments.find_integer("--days"),
                                  *arguments.find_number("--resolution"), seed, segment_shape));
   dataset.name = arguments.get_text("DATASET");
+  NEARCUT_ASSIGN_OR_RETURN(
+      dataset.quality_variable_name,
+      choose_quality_variable(dataset, arguments.find_text("--quality-variable")));
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   const auto confirm_replacement = [&] {
     return confirm_discard(connection, arguments, DiscardScope::latest_version);
@@ -90,6 +93,7 @@ Command make_generate_command() {
                           .value_name = "N",
                           .default_value = "0"},
                          make_segment_shape_option(),
+                         make_quality_variable_option(),
                          make_yes_flag()},
           .run = generate_dataset};
 }

@@ -62,6 +62,7 @@ Result<IngestOptions> parse_options(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(options.mode, parse_mode(arguments));
   NEARCUT_ASSIGN_OR_RETURN(options.series_options, parse_series_options(arguments));
   NEARCUT_ASSIGN_OR_RETURN(options.segment_shape, parse_segment_shape(arguments));
+  options.quality_variable = arguments.find_text("--quality-variable");
   NEARCUT_ASSIGN_OR_RETURN(options.memory_bytes, parse_byte_size(arguments.get_text("--memory")));
   NEARCUT_RETURN_IF_ERROR(parse_part(arguments.get_text("--part"), options));
   options.max_reader_count = arguments.find_integer("--readers");
@@ -181,6 +182,7 @@ Command make_ingest_command() {
             .value_name = "A,B",
             .is_repeated = true},
            make_segment_shape_option(),
+           make_quality_variable_option(),
            {.name = "--append",
             .help = "Add time steps after the dataset's last one",
             .type = ValueType::flag},

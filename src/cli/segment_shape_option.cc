@@ -10,6 +10,14 @@ Parameter make_segment_shape_option() {
           .value_name = "TIME,LAT,LON"};
 }
 
+Parameter make_quality_variable_option() {
+  return {.name = "--quality-variable",
+          .help =
+              "The variable of one byte by which the others are stored in layers, so that a mask "
+              "on its best levels reads fewer bytes (default: quality_level, if it exists)",
+          .value_name = "NAME|none"};
+}
+
 Result<std::optional<BlockShape>> parse_segment_shape(const Arguments& arguments) {
   const std::optional<std::string> text = arguments.find_text("--segment-shape");
   if (!text) {

@@ -9,6 +9,7 @@ namespace nearcut {
 
 /// Returns the option "--segment-shape TIME,LAT,LON".
 [[nodiscard]] Parameter make_segment_shape_option();
+[[nodiscard]] Parameter make_quality_variable_option();
 
 [[nodiscard]] Result<std::optional<BlockShape>> parse_segment_shape(const Arguments& arguments);
 

@@ -152,8 +152,8 @@ Status DiskFile::read_at(std::uint64_t offset, MutableByteSpan destination) cons
 
 Status DiskFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
   while (!bytes.empty()) {
-    const auto piece = std::make_shared<Block>(
-        copy_to_block(bytes.first(std::min(bytes.size(), kDiskPieceBytes))));
+    const auto piece = std::make_shared<Block>(copy_to_block(
+        bytes.first(std::min(bytes.size(), kDiskPieceBytes - offset % kDiskPieceBytes))));
     const bool may_be_full =
         !has_unreserved_space(disk_->get_directory().get_usage(), kMaxUnmeasuredBytes);
     const auto write_piece = [file = file_, directory = disk_->get_path(), offset, piece,
@@ -256,20 +256,28 @@ std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) cons
   auto request = std::make_shared<DiskRequest>();
   request->load = {file_, std::move(ranges), directory.get_max_load_bytes(), can_query_cache};
   if (can_query_cache) {
-    request->load.huge_page_end_offset = static_cast<std::int64_t>(size_) - kMaxGapBytes;
+    // No query reads the last 0.9% of a shard, which are its parity.
+    const auto size = static_cast<std::int64_t>(size_);
+    request->load.huge_page_end_offset = size - size / 100 - kMaxGapBytes;
     IndexRange& last_range = request->load.ranges.back();
     if (last_range.end >= request->load.huge_page_end_offset &&
         last_range.size() > directory.get_max_load_bytes()) {
-      last_range.end = static_cast<std::int64_t>(size_);
+      last_range.end = size;
     }
   }
   return request;
 }
 
+IndexRange get_file_prefix(std::uint64_t file_bytes, std::int64_t byte_count) {
+  constexpr std::int64_t kMaxSmallFileBytes = 80 * kKibibyte;
+  const auto size = static_cast<std::int64_t>(file_bytes);
+  return {0, size <= kMaxSmallFileBytes ? size : std::min(size, byte_count)};
+}
+
 void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte_count) {
   constexpr int kFlags = O_RDONLY | O_NONBLOCK;
   const auto get_prefix = [byte_count](const File& file) {
-    return IndexRange{0, std::clamp<std::int64_t>(file.get_size().value_or(0), 1, byte_count)};
+    return get_file_prefix(std::max<std::uint64_t>(file.get_size().value_or(0), 1), byte_count);
   };
   const CacheAccess cache_access = disk.get_directory().get_cache_access();
   if (cache_access == CacheAccess::memory_only) {

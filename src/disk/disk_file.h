@@ -66,7 +66,11 @@ class DiskFile {
   std::uint64_t size_;
 };
 
-/// Starts to look up `path` and to read its first `byte_count` bytes into the page cache.
+/// Returns the first `byte_count` bytes of a file, or all of a small one, for which a second
+/// request would cost more than its bytes.
+[[nodiscard]] IndexRange get_file_prefix(std::uint64_t file_bytes, std::int64_t byte_count);
+
+/// Starts to look up `path` and to read get_file_prefix() into the page cache.
 void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte_count);
 
 /// Returns ErrorCode::not_found if there is no such file.

@@ -114,7 +114,10 @@ class ReplicaCompletion {
             : Reservation());
     NEARCUT_ASSIGN_OR_RETURN(StagedShard staged,
                              store_.stage_shard(target.key, get_max_shard_bytes(target)));
-    NEARCUT_ASSIGN_OR_RETURN(auto writer, ShardWriter::create(target, staged.get_output()));
+    NEARCUT_ASSIGN_OR_RETURN(
+        auto writer,
+        ShardWriter::create(target, staged.get_output(), staged.get_spool(),
+                            choose_layer_rule(dataset_, target.key.variable_index, extent)));
     const Status status = rewriter.write_cells(extent, writer);
     NEARCUT_RETURN_IF_ERROR(check_unreachable_nodes(unreachable_nodes_));
     if (!status && status.error().code == ErrorCode::not_found) {

@@ -33,9 +33,12 @@ struct Synthesis {
                              store.stage_shard(sst.key, get_max_shard_bytes(sst)));
     NEARCUT_ASSIGN_OR_RETURN(StagedShard quality_file,
                              store.stage_shard(quality.key, get_max_shard_bytes(quality)));
-    NEARCUT_ASSIGN_OR_RETURN(auto sst_writer, ShardWriter::create(sst, sst_file.get_output()));
-    NEARCUT_ASSIGN_OR_RETURN(auto quality_writer,
-                             ShardWriter::create(quality, quality_file.get_output()));
+    NEARCUT_ASSIGN_OR_RETURN(auto sst_writer,
+                             ShardWriter::create(sst, sst_file.get_output(), sst_file.get_spool(),
+                                                 choose_layer_rule(dataset, 0, attempt.extent)));
+    NEARCUT_ASSIGN_OR_RETURN(
+        auto quality_writer,
+        ShardWriter::create(quality, quality_file.get_output(), quality_file.get_spool()));
     const SyntheticField field{attempt.record.synthetic_seed(), dataset.grid.lat->size()};
     NEARCUT_RETURN_IF_ERROR(write_synthetic_segment(field, sst_writer, quality_writer));
     meter.shard_count += 2;

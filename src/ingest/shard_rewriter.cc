@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <map>
 
 #include "catalog/records/dataset_splice.h"
 #include "grid/step_copying.h"
@@ -13,11 +12,9 @@
 namespace nearcut {
 namespace {
 
-/// Holds a dense chunk, and the row padding with which a reader delivers one step.
-std::size_t get_buffer_bytes(const ShardDescriptor& shard) {
-  const BlockShape& shape = shard.chunk_shape;
-  return shape.lat * ((shape.time - 1) * shape.lon + get_row_stride(shape.lon)) *
-         get_element_bytes(shard.type);
+/// Holds a chunk with the row padding of a reader.
+std::size_t get_buffer_bytes(const BlockShape& shape, DataType type) {
+  return shape.time * shape.lat * get_row_stride(shape.lon) * get_element_bytes(type);
 }
 
 /// Returns the cells of all time steps of `shard` at the position of one chunk.
@@ -28,6 +25,72 @@ Region get_chunk_column(const ShardDescriptor& shard, const ChunkPosition& posit
 }
 
 }  // namespace
+
+/// Reads the chunks of one variable, column by column and in order of time.
+class ShardRewriter::ColumnReader {
+ public:
+  ColumnReader(const ShardRewriter& rewriter, const TimeExtent& extent,
+               const ShardDescriptor& target, std::size_t variable_index)
+      : rewriter_(rewriter),
+        variable_index_(variable_index),
+        type_(rewriter.base_->variables[variable_index].stored_type),
+        first_time_index_(target.region.time.begin),
+        sources_(rewriter.list_sources(extent, target, variable_index)),
+        buffer_(get_buffer_bytes(target.chunk_shape, type_)) {}
+
+  /// The result is valid until the next call.
+  Result<CellView> read_chunk(const Region& cells) {
+    if (cells.time.begin == first_time_index_) {
+      next_source_ = sources_.begin();
+      unread_time_ = {};
+    }
+    const std::int64_t row_stride = get_row_stride(cells.lon.size());
+    const CellView view{buffer_.data(), row_stride, cells.lat.size() * row_stride};
+    const std::size_t step_bytes = view.time_stride * get_element_bytes(type_);
+    for (std::int64_t step = 0; step < cells.time.size(); ++step) {
+      Status status = read_step(cells, buffer_.data() + step * step_bytes, step_bytes);
+      if (!status && std::prev(next_source_)->dataset == rewriter_.upload_ &&
+          status.error().code == ErrorCode::unreadable_segments) {
+        status.error().code = ErrorCode::not_found;
+      }
+      NEARCUT_RETURN_IF_ERROR(status);
+    }
+    return view;
+  }
+
+ private:
+  Status read_step(const Region& cells, std::byte* destination, std::size_t step_bytes) {
+    if (unread_time_.empty()) {
+      const SourceRange& source = *next_source_++;
+      unread_time_ = source.time;
+      reader_.reset();
+      if (source.dataset) {
+        reader_ = create_replica_reader(rewriter_.replicas_, {source.dataset, {variable_index_}},
+                                        context_);
+        NEARCUT_RETURN_IF_ERROR(
+            reader_->open_region({source.time, cells.level_index, cells.lat, cells.lon}));
+      }
+    }
+    const std::int64_t time_index = unread_time_.begin++;
+    if (!reader_) {
+      std::memset(destination, 0, step_bytes);
+      return {};
+    }
+    return reader_->read_rows(time_index, cells.lat, {&destination, 1});
+  }
+
+  const ShardRewriter& rewriter_;
+  const std::size_t variable_index_;
+  const DataType type_;
+  const std::int64_t first_time_index_;
+  const std::vector<SourceRange> sources_;
+  const Block buffer_;
+  std::vector<SourceRange>::const_iterator next_source_;
+  /// The steps of the current source that remain.
+  IndexRange unread_time_;
+  ReadContext context_;
+  std::unique_ptr<RegionReader> reader_;
+};
 
 ShardRewriter::ShardRewriter(ReplicaSources replicas, const IngestAttempt& attempt, Dataset base)
     : replicas_(std::move(replicas)), attempt_(attempt) {
@@ -49,10 +112,16 @@ std::size_t ShardRewriter::get_memory_bytes(const TimeExtent& extent,
                                             const ShardDescriptor& target) const {
   const ChunkGrid chunks(target.region, target.chunk_shape);
   const Region cells = get_chunk_column(target, chunks.get_position(0));
-  return get_writer_memory_bytes(target) + get_block_capacity(get_buffer_bytes(target)) +
-         2 * list_sources(extent, target).size() * sizeof(SourceRange) +
-         std::max(get_reader_memory_bytes({base_, {target.key.variable_index}}, cells),
-                  get_reader_memory_bytes({upload_, {target.key.variable_index}}, cells));
+  const auto get_column_bytes = [&](std::size_t index) {
+    const DataType type = base_->variables[index].stored_type;
+    return get_block_capacity(get_buffer_bytes(target.chunk_shape, type)) +
+           2 * list_sources(extent, target, index).size() * sizeof(SourceRange) +
+           std::max(get_reader_memory_bytes({base_, {index}}, cells),
+                    get_reader_memory_bytes({upload_, {index}}, cells));
+  };
+  const auto rule = choose_layer_rule(*attempt_.dataset, target.key.variable_index, extent);
+  return get_writer_memory_bytes(target) + get_column_bytes(target.key.variable_index) +
+         (rule ? get_column_bytes(rule->quality_variable_index) : 0);
 }
 
 ShardRewriter::SourceRange ShardRewriter::find_source(std::size_t variable_index,
@@ -73,11 +142,11 @@ ShardRewriter::SourceRange ShardRewriter::find_source(std::size_t variable_index
 }
 
 std::vector<ShardRewriter::SourceRange> ShardRewriter::list_sources(
-    const TimeExtent& extent, const ShardDescriptor& target) const {
+    const TimeExtent& extent, const ShardDescriptor& target, std::size_t variable_index) const {
   const IndexRange time = shift_range(target.region.time, -extent.stored_offset);
   std::vector<SourceRange> sources;
   for (std::int64_t time_index = time.begin; time_index < time.end; ++time_index) {
-    SourceRange source = find_source(target.key.variable_index, time_index);
+    SourceRange source = find_source(variable_index, time_index);
     if (!sources.empty() && sources.back().dataset == source.dataset &&
         sources.back().time.end == source.time.begin) {
       ++sources.back().time.end;
@@ -88,64 +157,21 @@ std::vector<ShardRewriter::SourceRange> ShardRewriter::list_sources(
   return sources;
 }
 
-Status ShardRewriter::copy_steps(const SourceRange& source, const Region& cells, std::byte* buffer,
-                                 ShardWriter& writer) const {
-  const ShardDescriptor& target = writer.get_descriptor();
-  ReadContext context;
-  std::unique_ptr<RegionReader> reader;
-  if (source.dataset) {
-    reader =
-        create_replica_reader(replicas_, {source.dataset, {target.key.variable_index}}, context);
-    NEARCUT_RETURN_IF_ERROR(
-        reader->open_region({source.time, cells.level_index, cells.lat, cells.lon}));
-  }
-  const std::int64_t chunk_depth = target.chunk_shape.time;
-  const std::int64_t row_stride = cells.lon.size();
-  const std::size_t row_bytes = row_stride * get_element_bytes(target.type);
-  const std::size_t padded_row_bytes = get_row_stride(row_stride) * get_element_bytes(target.type);
-  const std::int64_t time_stride = cells.lat.size() * row_stride;
-  const std::size_t step_bytes = time_stride * get_element_bytes(target.type);
-  for (std::int64_t index = cells.time.begin; index < cells.time.end; ++index) {
-    Region chunk = cells;
-    chunk.time =
-        intersect_ranges(get_block_cells(index / chunk_depth, chunk_depth), target.region.time);
-    std::byte* const destination = buffer + (index - chunk.time.begin) * step_bytes;
-    if (reader) {
-      NEARCUT_RETURN_IF_ERROR(reader->read_rows(source.time.begin + index - cells.time.begin,
-                                                cells.lat, {&destination, 1}));
-      for (std::int64_t row = 1; row < cells.lat.size(); ++row) {
-        std::memmove(destination + row * row_bytes, destination + row * padded_row_bytes,
-                     row_bytes);
-      }
-    } else {
-      std::memset(destination, 0, step_bytes);
-    }
-    if (index + 1 == chunk.time.end) {
-      NEARCUT_RETURN_IF_ERROR(writer.add_cells(chunk, {buffer, row_stride, time_stride}));
-    }
-  }
-  return {};
-}
-
 Status ShardRewriter::write_cells(const TimeExtent& extent, ShardWriter& writer) const {
   const ShardDescriptor& target = writer.get_descriptor();
-  const std::vector<SourceRange> sources = list_sources(extent, target);
-  const Block buffer(get_buffer_bytes(target));
+  ColumnReader values(*this, extent, target, target.key.variable_index);
+  std::optional<ColumnReader> qualities;
+  if (const std::optional<LayerRule> rule = writer.get_layer_rule()) {
+    qualities.emplace(*this, extent, target, rule->quality_variable_index);
+  }
   const ChunkGrid chunks(target.region, target.chunk_shape);
-  const std::int64_t chunks_per_column =
-      find_blocks(target.region.time, target.chunk_shape.time).size();
-  for (std::int64_t index = 0; index < chunks.get_chunk_count(); index += chunks_per_column) {
-    Region cells = get_chunk_column(target, chunks.get_stored_position(index));
-    for (const SourceRange& source : sources) {
-      cells.time.end = cells.time.begin + source.time.size();
-      Status status = copy_steps(source, cells, buffer.data(), writer);
-      if (!status && source.dataset == upload_ &&
-          status.error().code == ErrorCode::unreadable_segments) {
-        status.error().code = ErrorCode::not_found;
-      }
-      NEARCUT_RETURN_IF_ERROR(status);
-      cells.time.begin = cells.time.end;
-    }
+  for (std::int64_t index = 0; index < chunks.get_chunk_count(); ++index) {
+    const Region cells = intersect_regions(
+        chunks.get_chunk_region(chunks.get_stored_position(index)), target.region);
+    NEARCUT_ASSIGN_OR_RETURN(const CellView chunk, values.read_chunk(cells));
+    NEARCUT_ASSIGN_OR_RETURN(const CellView quality,
+                             qualities ? qualities->read_chunk(cells) : CellView());
+    NEARCUT_RETURN_IF_ERROR(writer.add_cells(cells, chunk, quality));
   }
   return {};
 }

@@ -19,7 +19,8 @@ class ShardRewriter {
   [[nodiscard]] std::size_t get_memory_bytes(const TimeExtent& extent,
                                              const ShardDescriptor& target) const;
 
-  /// Adds all cells of a shard of `extent` to `writer`. Returns ErrorCode::not_found if no node has
+  /// Adds all cells of a shard of `extent` to `writer`, with the quality that the same generation
+  /// gets. Returns ErrorCode::not_found if no node has
   /// an uploaded shard.
   [[nodiscard]] Status write_cells(const TimeExtent& extent, ShardWriter& writer) const;
 
@@ -30,15 +31,14 @@ class ShardRewriter {
     IndexRange time;
   };
 
+  class ColumnReader;
+
   /// `time_index` refers to the new version.
   [[nodiscard]] SourceRange find_source(std::size_t variable_index, std::int64_t time_index) const;
+  /// Returns the sources of the steps of `target`, for any of its segment's variables.
   [[nodiscard]] std::vector<SourceRange> list_sources(const TimeExtent& extent,
-                                                      const ShardDescriptor& target) const;
-
-  /// Copies `cells`, which lie in one column of chunks, from `source`. `buffer` holds the earlier
-  /// steps of the current chunk, which is added to `writer` after its last step.
-  [[nodiscard]] Status copy_steps(const SourceRange& source, const Region& cells, std::byte* buffer,
-                                  ShardWriter& writer) const;
+                                                      const ShardDescriptor& target,
+                                                      std::size_t variable_index) const;
 
   const ReplicaSources replicas_;
   const IngestAttempt& attempt_;

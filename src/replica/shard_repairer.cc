@@ -26,6 +26,15 @@ constexpr std::string_view kCorruptKeysFile = "corrupt-shards";
 /// The body is a ShardRequest.
 constexpr FileFormat kCorruptKeysFormat{"nearcut corrupt shards", 1};
 
+Status restore_from_parity(const ShardCopier::Dependencies& node, const ShardDescriptor& shard) {
+  NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
+                           node.memory.reserve_bytes(kShardPieceBytes, kIngestMemoryTimeout));
+  NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, node.store.stage_restored_shard(shard.key));
+  ShardBatch batch(node.store);
+  NEARCUT_RETURN_IF_ERROR(batch.add_shard(std::move(staged), shard));
+  return batch.commit_shards();
+}
+
 }  // namespace
 
 void ShardRepairer::start() {
@@ -189,6 +198,11 @@ Result<std::optional<CorruptShard>> ShardRepairer::examine_shard(
     return tl::make_unexpected(error);
   }
   report_if_new(shard.key, defect, error);
+  // The other replica may be lost, so the shard's own parity comes first.
+  if (defect == ShardDefect::invalid && restore_from_parity(node_, shard)) {
+    ++meter_.shard_count;
+    return std::nullopt;
+  }
   return CorruptShard{shard, candidate->dataset, defect};
 }
 

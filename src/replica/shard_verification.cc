@@ -3,29 +3,35 @@
 #include <algorithm>
 
 #include "base/thread.h"
-#include "storage/codec/chunk_codec.h"
+#include "storage/shard_chunks.h"
 
 namespace nearcut {
 namespace {
 
-/// Decodes the largest compressed frame. If its checksum is valid, a failure means that another
-/// codec wrote it, and gives ErrorCode::failed_precondition like an unknown format version.
+/// Decodes the chunk of the largest compressed frame. If its checksum is valid, a failure means
+/// that another codec wrote it, and gives ErrorCode::failed_precondition like an unknown format
+/// version.
 Status check_frame_format(const ShardFile& file) {
   const ShardMetadata& metadata = file.get_metadata();
   const std::size_t chunk_bytes = metadata.descriptor.get_chunk_bytes();
-  const ChunkEntry& chunk = *std::ranges::max_element(metadata.chunks, {}, [&](const auto& entry) {
-    return entry.stored_bytes < chunk_bytes ? entry.stored_bytes : 0;
-  });
-  const Block stored = allocate_padded_block(chunk.stored_bytes);
-  NEARCUT_RETURN_IF_ERROR(file.get_input().read_at(chunk.offset, stored.get_bytes()));
-  NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame, verify_chunk(chunk, stored.get_bytes()));
+  const FrameLocation& largest =
+      *std::ranges::max_element(metadata.frames, {}, [&](FrameLocation frame) -> std::size_t {
+        return frame.stored_bytes < chunk_bytes ? frame.stored_bytes : 0;
+      });
+  const std::int64_t chunk_index = metadata.get_chunk_index(&largest - metadata.frames.data());
+  if (metadata.is_constant(chunk_index)) {
+    return {};
+  }
+  const Block buffer = allocate_padded_block(get_max_stored_chunk_bytes(metadata.descriptor));
+  NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frames, read_chunk_frames(file.get_input(), metadata,
+                                                                    chunk_index, buffer.data()));
   const Block values = allocate_padded_block(chunk_bytes);
   const auto result =
-      decode_chunk(frame, get_element_bytes(metadata.descriptor.type), values.get_bytes());
+      decode_chunk(frames, get_element_bytes(metadata.descriptor.type), values.get_bytes());
   if (!result) {
     return make_error(ErrorCode::failed_precondition,
-                      "the chunk at offset={} has an unknown codec: {}", chunk.offset,
-                      result.error().message);
+                      "the chunk at offset={} has an unknown codec: {}",
+                      std::uint64_t{largest.offset}, result.error().message);
   }
   return {};
 }

@@ -109,8 +109,10 @@ Status ChunkSlot::load_chunk(const EncodedChunk& chunk, const ChunkUse& use,
   return {};
 }
 
-std::optional<EncodedChunk> ChunkSlot::find_encoded_chunk() const {
+std::optional<EncodedChunk> ChunkSlot::find_encoded_chunk(const Region& cells,
+                                                          ReadStatistics& statistics) const {
   if (is_compressed()) {
+    statistics.decompressed_bytes += get_decoded_bytes(get_window(cells));
     return EncodedChunk{ChunkForm::compressed, frame_, scope_};
   }
   if (values_.layout == ValueLayout::constant) {

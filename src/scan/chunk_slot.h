@@ -59,8 +59,10 @@ class ChunkSlot {
     return scope_ == ChunkScope::kept_exactly ? ChunkScope::kept_superset : scope_;
   }
 
-  /// Returns the chunk if it is constant or still compressed.
-  [[nodiscard]] std::optional<EncodedChunk> find_encoded_chunk() const;
+  /// Returns the chunk if it is constant or still compressed, and counts `cells` of the latter as
+  /// decompressed.
+  [[nodiscard]] std::optional<EncodedChunk> find_encoded_chunk(const Region& cells,
+                                                               ReadStatistics& statistics) const;
 
   /// May refer to `chunk.bytes` until release_frame().
   [[nodiscard]] Status load_chunk(const EncodedChunk& chunk, const ChunkUse& use,

@@ -16,7 +16,16 @@ class LocalChunkSource final : public ChunkSource {
  public:
   explicit LocalChunkSource(ChunkSourceContext context) : context_(context) {}
 
-  void start_region() override { segments_.resize(context_.layout.max_open_segment_count); }
+  void start_region() override {
+    segments_.resize(context_.layout.max_open_segment_count);
+    // The buffers of the old and the new region together might exceed the declared memory.
+    for (OpenSegment& segment : segments_) {
+      segment.cells = {};
+      if (segment.local) {
+        segment.local->set_region({});
+      }
+    }
+  }
 
   Status read_chunks(const SegmentPart& part, const ChunkRow& row,
                      const ChunkConsumer& consume) override {
@@ -31,12 +40,12 @@ class LocalChunkSource final : public ChunkSource {
       read_buffer_ = allocate_padded_block(context_.layout.read_buffer_bytes);
     }
     if (std::exchange(segment.cells, part.cells) != part.cells) {
-      segment.local->set_prefetch_region(part.cells);
+      segment.local->set_region(part.cells,
+                                get_read_ahead_bytes(context_.scan, context_.layout, part.cells));
     }
     Status status =
         segment.local->read_chunks(row, read_buffer_.get_bytes(), context_.statistics, consume);
     if (!status) {
-      context_.replicas.report_bad_shard(part.scan->shards[row.shard_index], status.error());
       segment.local.reset();
     }
     return status;

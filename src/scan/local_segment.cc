@@ -1,22 +1,17 @@
 #include "scan/local_segment.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "storage/codec/strip_selection.h"
 #include "storage/segment_store.h"
+#include "storage/shard_chunks.h"
 
 namespace nearcut {
 namespace {
 
 /// The uncompressed size of the chunks that one reader loads at once. It covers a default segment.
 constexpr std::int64_t kMaxLoadBytes = 512 * kMebibyte;
-constexpr std::int64_t kLayersPerEvictionCheck = 8;
-
-Result<std::shared_ptr<const ShardFile>> open_expected_shard(SegmentStore& store,
-                                                             const ShardDescriptor& expected) {
-  NEARCUT_ASSIGN_OR_RETURN(auto file, store.open_shard(expected.key));
-  NEARCUT_RETURN_IF_ERROR(check_shard_identity(file->get_metadata().descriptor, expected));
-  return file;
-}
 
 }  // namespace
 
@@ -30,182 +25,282 @@ Status load_shard_ranges(ShardRanges ranges) {
   return {};
 }
 
-LocalSegment::LocalSegment(const SegmentScan& scan)
-    : scan_(&scan), grid_(scan.shards.front().region, scan.shards.front().chunk_shape) {}
+LocalSegment::LocalSegment(const SegmentScan& scan, BadShardHandler report_bad_shard)
+    : scan_(&scan),
+      report_bad_shard_(std::move(report_bad_shard)),
+      grid_(scan.shards.front().region, scan.shards.front().chunk_shape),
+      shards_(scan.shards.size()),
+      exclusions_(scan.constraints.empty() ? 0 : grid_.get_chunk_count()) {}
 
 Result<LocalSegment> LocalSegment::open(SegmentStore& store, const SegmentScan& scan,
-                                        const BadShardHandler& report_bad_shard) {
-  LocalSegment segment(scan);
+                                        BadShardHandler report_bad_shard) {
+  LocalSegment segment(scan, std::move(report_bad_shard));
   Status status;
-  // Every bad shard is reported, so that one read leads to the repair of all of them.
-  for (const ShardDescriptor& shard : scan.shards) {
-    if (auto file = open_expected_shard(store, shard)) {
-      segment.files_.push_back(*std::move(file));
-    } else {
-      report_bad_shard(shard, file.error());
-      status = tl::make_unexpected(std::move(file.error()));
+  // A quality variable has one byte, and comes last so that the layers of the others can replace
+  // it. Every bad shard is reported, so that one read leads to the repair of all of them.
+  for (const bool has_one_byte : {false, true}) {
+    for (std::size_t index = 0; index < scan.shards.size(); ++index) {
+      const std::optional<std::size_t>& source = segment.membership_index_;
+      if ((get_element_bytes(scan.shards[index].type) == 1) != has_one_byte ||
+          (source && segment.shards_[*source].layers.constraint->variable_index == index)) {
+        continue;
+      }
+      if (Status opening = segment.open_shard(store, index); !opening) {
+        segment.report_bad_shard_(scan.shards[index], opening.error());
+        status = std::move(opening);
+      }
     }
   }
   NEARCUT_RETURN_IF_ERROR(status);
   return segment;
 }
 
-void LocalSegment::set_prefetch_region(const Region& region) {
-  prefetch_region_ = region;
-  loaded_time_ = {};
+Status LocalSegment::open_shard(SegmentStore& store, std::size_t shard_index) {
+  const ShardDescriptor& expected = scan_->shards[shard_index];
+  NEARCUT_ASSIGN_OR_RETURN(auto file,
+                           store.open_shard(expected.key, estimate_header_bytes(expected)));
+  NEARCUT_RETURN_IF_ERROR(check_shard_identity(file->get_metadata().descriptor, expected));
+  if (const std::optional<Error>& error = file->get_header_error()) {
+    report_bad_shard_(expected, *error);
+  }
+  Shard& shard = shards_[shard_index];
+  shard.layers = choose_layers(*scan_, file->get_metadata());
+  shard.reader.emplace(std::move(file),
+                       shard.layers.scope == ChunkScope::complete ? Layer::lower : Layer::upper);
+  if (!membership_index_ && shard.layers.scope == ChunkScope::kept_exactly &&
+      shard.layers.constraint->is_only_use) {
+    membership_index_ = shard_index;
+  }
+  return {};
 }
 
-void LocalSegment::prefetch_chunks() const {
-  const Region region = get_load_region(prefetch_region_.time.begin);
-  for (std::size_t index = 0; index < files_.size(); ++index) {
-    files_[index]->get_file().prefetch_ranges(list_byte_ranges(index, region));
+void LocalSegment::set_region(const Region& region, std::size_t read_ahead_bytes) {
+  region_ = region;
+  loaded_time_ = {};
+  max_read_ahead_bytes_ = read_ahead_bytes;
+  read_ahead_buffer_ = Block();
+  for (Shard& shard : shards_) {
+    if (shard.reader) {
+      shard.reader->assign_buffer({}, {});
+    }
   }
 }
 
-void LocalSegment::add_load_ranges(std::int64_t time_index, ShardRanges& ranges) const {
+void LocalSegment::prefetch_chunks() {
+  const Region region = get_load_region(region_.time.begin);
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    if (const std::optional<FrameReader>& reader = shards_[index].reader) {
+      reader->get_file()->get_file().prefetch_ranges(
+          reader->list_byte_ranges(region, make_need_predicate(index)));
+    }
+  }
+}
+
+void LocalSegment::add_load_ranges(std::int64_t time_index, ShardRanges& ranges) {
   const Region region = get_load_region(time_index);
-  for (std::size_t index = 0; index < files_.size(); ++index) {
-    if (const ByteRanges added = list_byte_ranges(index, region); !added.empty()) {
-      ByteRanges& shard_ranges = ranges[files_[index]];
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    const std::optional<FrameReader>& reader = shards_[index].reader;
+    const ByteRanges added =
+        reader ? reader->list_byte_ranges(region, make_need_predicate(index)) : ByteRanges();
+    if (!added.empty()) {
+      ByteRanges& shard_ranges = ranges[reader->get_file()];
       shard_ranges.insert(shard_ranges.end(), added.begin(), added.end());
       coalesce_ranges(shard_ranges);
     }
   }
 }
 
-std::size_t LocalSegment::get_encoded_bytes(const ChunkRow& row) const {
-  const std::int64_t chunk_index = grid_.get_index(row.first);
-  return is_skipped(row.shard_index, chunk_index)
-             ? get_element_bytes(scan_->shards[row.shard_index].type)
-             : get_chunk(row.shard_index, chunk_index).stored_bytes - kChecksumBytes;
+std::size_t LocalSegment::get_encoded_bytes(const ChunkRow& row) {
+  const std::int64_t chunk_index = grid_.get_stored_index(row.first);
+  if (is_skipped(row.shard_index, chunk_index)) {
+    return get_element_bytes(scan_->shards[row.shard_index].type);
+  }
+  const FrameReader& reader = *shards_[get_source_index(row.shard_index)].reader;
+  return ChunkFramesWriter::kMaxHeaderBytes +
+         reader.get_stored_bytes(chunk_index, find_panels(reader, row.first.lon));
 }
 
 Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
                                  ReadStatistics& statistics, const ChunkConsumer& consume) {
-  const ShardDescriptor& shard = scan_->shards[row.shard_index];
-  const IndexRange time = intersect_ranges(get_block_cells(row.first.time, shard.chunk_shape.time),
-                                           prefetch_region_.time);
-  if (!time.empty() && !loaded_time_.contains(time.begin)) {
-    NEARCUT_RETURN_IF_ERROR(load_chunks(time.begin));
+  const ShardDescriptor& descriptor = scan_->shards[row.shard_index];
+  const Shard& shard = shards_[row.shard_index];
+  const std::size_t source_index = get_source_index(row.shard_index);
+  const std::int64_t time_index =
+      std::max(row.first.time * descriptor.chunk_shape.time, region_.time.begin);
+  Status status;
+  if (!loaded_time_.contains(time_index)) {
+    status = load_chunks(time_index);
+    assign_buffers();
   }
-  const std::int64_t first_index = grid_.get_index(row.first);
-  const std::int64_t end_index = first_index + row.chunk_count;
-  MutableByteSpan buffered;
-  for (std::int64_t index = first_index; index < end_index; ++index) {
-    const ChunkEntry& chunk = get_chunk(row.shard_index, index);
-    if (buffered.empty() && is_skipped(row.shard_index, index)) {
+  ChunkPosition position = row.first;
+  for (std::int64_t index = 0; index < row.chunk_count && status; ++index, ++position.lon) {
+    const std::int64_t chunk_index = grid_.get_stored_index(position);
+    if (is_skipped(row.shard_index, chunk_index)) {
       // The minimum of an excluded chunk violates the constraint, like all its values.
-      const ByteSpan minimum = std::as_bytes(std::span(&chunk.statistics.minimum, 1));
-      statistics.skipped_bytes += shard.get_chunk_bytes();
-      NEARCUT_RETURN_IF_ERROR(
-          consume(index - first_index,
-                  {ChunkForm::constant, minimum.first(get_element_bytes(shard.type))}));
-      continue;
+      const ValueBits value =
+          shard.reader ? shard.reader->get_metadata().get_record(chunk_index).statistics.minimum
+                       : shards_[source_index].layers.dropped_quality;
+      statistics.skipped_bytes += descriptor.get_chunk_bytes();
+      status = consume(
+          index, {ChunkForm::constant,
+                  std::as_bytes(std::span(&value, 1)).first(get_element_bytes(descriptor.type))});
+    } else {
+      status =
+          read_frames(row.shard_index, position, buffer.data(), statistics)
+              .and_then([&](ByteSpan frames) {
+                return consume(index, {ChunkForm::compressed, frames,
+                                       shard.reader ? shard.layers.scope : ChunkScope::selection});
+              });
     }
-    if (buffered.empty()) {
-      // After an eviction, each further chunk would cost a disk request.
-      if (row.first.time % kLayersPerEvictionCheck == 0 && !time.empty() &&
-          detect_eviction(row.shard_index, chunk)) {
-        NEARCUT_RETURN_IF_ERROR(load_chunks(time.begin));
-      }
-      buffered =
-          buffer.first(get_contiguous_bytes(row.shard_index, {index, end_index}, buffer.size()));
-      statistics.read_bytes += buffered.size();
-      NEARCUT_RETURN_IF_ERROR(files_[row.shard_index]->read_at(chunk.offset, buffered));
-    }
-    NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame,
-                             verify_chunk(chunk, buffered.first(chunk.stored_bytes)));
-    NEARCUT_RETURN_IF_ERROR(consume(index - first_index, {ChunkForm::compressed, frame}));
-    buffered = buffered.subspan(chunk.stored_bytes);
   }
-  return {};
+  const std::optional<Error> corrected_error = shards_[source_index].reader->take_corrected_error();
+  if (!status || corrected_error) {
+    report_bad_shard_(scan_->shards[source_index], status ? *corrected_error : status.error());
+  }
+  return status;
 }
 
-bool LocalSegment::is_excluded(std::int64_t chunk_index) const {
-  return std::ranges::any_of(scan_->constraints, [&](const ShardConstraint& shard_constraint) {
+Result<ByteSpan> LocalSegment::read_frames(std::size_t shard_index, const ChunkPosition& position,
+                                           std::byte* buffer, ReadStatistics& statistics) {
+  const std::size_t source_index = get_source_index(shard_index);
+  auto& [reader, layers] = shards_[source_index];
+  const FrameReader::ChunkPredicate is_needed = make_need_predicate(source_index);
+  const auto read_frame = [&, &reader = reader](std::int64_t frame_index,
+                                                std::byte* destination) -> Result<ByteSpan> {
+    // After an eviction, each further frame would cost a disk request.
+    if (reader->detect_eviction(frame_index)) {
+      const std::int64_t depth = scan_->shards.front().chunk_shape.time;
+      NEARCUT_RETURN_IF_ERROR(load_chunks(std::max(position.time * depth, region_.time.begin)));
+    }
+    return reader->read_frame(frame_index, destination, is_needed, statistics);
+  };
+  const ShardMetadata& metadata = reader->get_metadata();
+  const std::int64_t chunk_index = grid_.get_stored_index(position);
+  const IndexRange panels = find_panels(*reader, position.lon);
+  if (source_index == shard_index) {
+    return join_chunk_frames(metadata, chunk_index, panels, reader->get_first_layer(), buffer,
+                             read_frame);
+  }
+  ChunkFrames layout = describe_panels(metadata, panels);
+  layout.element_bytes = 1;
+  layout.background = layers.dropped_quality;
+  ChunkFramesWriter writer(layout, buffer);
+  for (std::int64_t panel = panels.begin; panel < panels.end; ++panel) {
+    const std::int64_t frame_index = metadata.get_frame_index(chunk_index, Layer::upper, panel);
+    std::optional<std::size_t> frame_bytes = 0;
+    if (metadata.frames[frame_index].stored_bytes > 0) {
+      NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame,
+                               read_frame(frame_index, writer.get_frame_address()));
+      frame_bytes = strips::write_membership_frame(
+          frame, layers.kept_quality, layers.dropped_quality, writer.get_frame_address());
+      if (!frame_bytes) {
+        return make_malformed_frame_error(frame, metadata.descriptor.get_chunk_bytes());
+      }
+    }
+    writer.add_frame(*frame_bytes);
+    writer.add_frame(0);
+  }
+  return writer.get_bytes();
+}
+
+bool LocalSegment::compute_exclusion(std::int64_t chunk_index) const {
+  const auto has_no_member = [&](const Shard& shard) {
+    return shard.layers.scope != ChunkScope::complete &&
+           shard.reader->get_stored_bytes(chunk_index,
+                                          {0, shard.reader->get_metadata().panel_count}) == 0;
+  };
+  const auto violates_constraint = [&](const ShardConstraint& shard_constraint) {
     const ValueConstraint& constraint = shard_constraint.constraint;
+    const std::optional<FrameReader>& reader = shards_[constraint.variable_index].reader;
+    if (!reader) {
+      return false;
+    }
     const ShardDescriptor& shard = scan_->shards[constraint.variable_index];
-    const ChunkStatistics& statistics =
-        get_chunk(constraint.variable_index, chunk_index).statistics;
+    const ChunkStatistics statistics = reader->get_metadata().get_record(chunk_index).statistics;
     const IndexRange time = intersect_ranges(
-        grid_.get_chunk_region(grid_.get_position(chunk_index)).time, shard.region.time);
+        grid_.get_chunk_region(grid_.get_stored_position(chunk_index)).time, shard.region.time);
     return std::ranges::none_of(
         find_packings(shard_constraint.packings, time), [&](const Packing& packing) {
           return may_satisfy_constraint(statistics, shard.type, packing, constraint);
         });
-  });
+  };
+  return std::ranges::any_of(shards_, has_no_member) ||
+         std::ranges::any_of(scan_->constraints, violates_constraint);
 }
 
-bool LocalSegment::is_skipped(std::size_t shard_index, std::int64_t chunk_index) const {
-  return get_chunk(shard_index, chunk_index).statistics.is_constant || is_excluded(chunk_index);
-}
-
-std::size_t LocalSegment::get_contiguous_bytes(std::size_t shard_index, IndexRange chunks,
-                                               std::size_t max_bytes) const {
-  const ChunkEntry& first = get_chunk(shard_index, chunks.begin);
-  std::size_t byte_count = first.stored_bytes;
-  for (std::int64_t index = chunks.begin + 1; index < chunks.end; ++index) {
-    const ChunkEntry& chunk = get_chunk(shard_index, index);
-    if (chunk.offset != first.offset + byte_count || byte_count + chunk.stored_bytes > max_bytes ||
-        is_skipped(shard_index, index)) {
-      break;
-    }
-    byte_count += chunk.stored_bytes;
+bool LocalSegment::is_excluded(std::int64_t chunk_index) {
+  if (exclusions_.empty()) {
+    return false;
   }
-  return byte_count;
+  Exclusion& exclusion = exclusions_[chunk_index];
+  if (exclusion == Exclusion::unknown) {
+    exclusion = compute_exclusion(chunk_index) ? Exclusion::excluded : Exclusion::included;
+  }
+  return exclusion == Exclusion::excluded;
+}
+
+bool LocalSegment::is_skipped(std::size_t shard_index, std::int64_t chunk_index) {
+  const std::optional<FrameReader>& reader = shards_[shard_index].reader;
+  return (reader && reader->get_metadata().is_constant(chunk_index)) || is_excluded(chunk_index);
+}
+
+FrameReader::ChunkPredicate LocalSegment::make_need_predicate(std::size_t shard_index) {
+  return [this, shard_index](std::int64_t chunk_index) {
+    return shard_index == membership_index_ ? !is_excluded(chunk_index)
+                                            : !is_skipped(shard_index, chunk_index);
+  };
+}
+
+IndexRange LocalSegment::find_panels(const FrameReader& reader, std::int64_t chunk_column) const {
+  const ShardMetadata& metadata = reader.get_metadata();
+  return metadata.find_panels(intersect_ranges(
+      get_block_cells(chunk_column, metadata.descriptor.chunk_shape.lon), region_.lon));
 }
 
 Region LocalSegment::get_load_region(std::int64_t time_index) const {
   const BlockShape& chunk_shape = scan_->shards.front().chunk_shape;
-  Region region = prefetch_region_;
+  Region region = region_;
   region.time = {time_index, time_index + 1};
-  std::int64_t layer_bytes = 0;
+  std::int64_t step_bytes = 0;
   for (const ShardDescriptor& shard : scan_->shards) {
-    layer_bytes += ChunkGrid(region, chunk_shape).get_chunk_count() * shard.get_chunk_bytes();
+    step_bytes += ChunkGrid(region, chunk_shape).get_chunk_count() * shard.get_chunk_bytes();
   }
-  const std::int64_t end_layer =
-      time_index / chunk_shape.time + divide_rounding_up(kMaxLoadBytes, layer_bytes);
-  region.time.end = std::min(prefetch_region_.time.end, end_layer * chunk_shape.time);
+  const std::int64_t end_step =
+      time_index / chunk_shape.time + divide_rounding_up(kMaxLoadBytes, step_bytes);
+  region.time.end = std::min(region_.time.end, end_step * chunk_shape.time);
   return region;
-}
-
-ByteRanges LocalSegment::list_byte_ranges(std::size_t shard_index, const Region& region) const {
-  const DiskFile& file = files_[shard_index]->get_file();
-  ByteRanges ranges;
-  const ChunkGrid chunks(region, scan_->shards.front().chunk_shape);
-  // For few chunks, the list costs less than the test of the whole file.
-  if (4 * chunks.get_chunk_count() > grid_.get_chunk_count() &&
-      file.is_cached({0, static_cast<std::int64_t>(file.get_size())})) {
-    return ranges;
-  }
-  for (std::int64_t index = 0; index < chunks.get_chunk_count(); ++index) {
-    const std::int64_t chunk_index = grid_.get_index(chunks.get_stored_position(index));
-    if (is_skipped(shard_index, chunk_index)) {
-      continue;
-    }
-    const ChunkEntry& chunk = get_chunk(shard_index, chunk_index);
-    const auto offset = static_cast<std::int64_t>(chunk.offset);
-    if (ranges.empty() || ranges.back().end != offset) {
-      ranges.push_back({offset, offset});
-    }
-    ranges.back().end += chunk.stored_bytes;
-  }
-  return ranges;
-}
-
-bool LocalSegment::detect_eviction(std::size_t shard_index, const ChunkEntry& chunk) {
-  const auto offset = static_cast<std::int64_t>(chunk.offset);
-  const bool is_cached =
-      files_[shard_index]->get_file().is_cached({offset, offset + chunk.stored_bytes});
-  return std::exchange(was_cached_, is_cached) && !is_cached;
 }
 
 Status LocalSegment::load_chunks(std::int64_t time_index) {
   ShardRanges ranges;
   add_load_ranges(time_index, ranges);
-  NEARCUT_RETURN_IF_ERROR(load_shard_ranges(std::move(ranges)));
   loaded_time_ = get_load_region(time_index).time;
-  return {};
+  return load_shard_ranges(std::move(ranges));
+}
+
+void LocalSegment::assign_buffers() {
+  if (max_read_ahead_bytes_ == 0) {
+    return;
+  }
+  Region region = region_;
+  region.time = loaded_time_;
+  std::vector<std::uint64_t> sizes;
+  for (const Shard& shard : shards_) {
+    sizes.push_back(shard.reader ? shard.reader->get_series_bytes(region) : 0);
+  }
+  const std::uint64_t total_bytes = std::reduce(sizes.begin(), sizes.end());
+  read_ahead_buffer_ = Block();
+  read_ahead_buffer_ = Block(std::min<std::uint64_t>(total_bytes, max_read_ahead_bytes_));
+  std::size_t offset = 0;
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    const std::size_t size =
+        sizes[index] * read_ahead_buffer_.size() / std::max<std::uint64_t>(total_bytes, 1);
+    if (shards_[index].reader) {
+      shards_[index].reader->assign_buffer(region,
+                                           read_ahead_buffer_.get_bytes().subspan(offset, size));
+    }
+    offset += size;
+  }
 }
 
 }  // namespace nearcut

@@ -4,6 +4,7 @@
 
 #include "memory/arena.h"
 #include "scan/chunk_slot.h"
+#include "scan/frame_reader.h"
 #include "scan/read_protocol.h"
 #include "scan/read_service.h"
 #include "storage/codec/chunk_codec.h"
@@ -12,8 +13,9 @@
 namespace nearcut {
 namespace {
 
-/// Larger reads save no system call time and displace decompressed chunks from the L2 cache.
-constexpr std::size_t kMaxCoalescedBytes = 120 * kKibibyte;
+/// The frames that a reader holds ahead are as large as one uncompressed step of its chunks, which
+/// is about four compressed ones, up to this size.
+constexpr std::size_t kMaxReadAheadBytes = 2 * kMebibyte;
 /// Enough for a tile and its halo. A larger region reopens segments through the store's cache.
 constexpr std::size_t kMaxOpenSegmentCount = 16;
 
@@ -45,12 +47,22 @@ std::vector<TileSpan> divide_columns(const Dataset& dataset, IndexRange lon) {
 std::size_t get_segment_memory_bytes(const ScanRequest& scan, std::size_t segment_count) {
   const auto& [segment_shape, chunk_shape, run_length] = scan.dataset->layout;
   const std::size_t chunk_count = get_cell_count(segment_shape) / get_cell_count(chunk_shape);
-  const std::size_t file_bytes =
-      scan.variable_indices.size() * ShardFile::get_memory_bytes(chunk_count);
+  const std::size_t series_count =
+      chunk_count / (segment_shape.time / chunk_shape.time) * 2 * choose_panel_count(chunk_shape);
+  // One byte per chunk states whether it is excluded.
+  std::size_t file_bytes = chunk_count;
+  for (const std::size_t index : scan.variable_indices) {
+    const DataType type = scan.dataset->variables[index].stored_type;
+    file_bytes +=
+        ShardFile::kOverheadBytes + series_count * FrameReader::kSeriesBytes +
+        ShardMetadata::get_max_memory_bytes(chunk_count, chunk_shape, get_element_bytes(type));
+  }
   const std::size_t scan_bytes = estimate_segment_scan_bytes(scan);
   // The prefetcher opens one more.
   return (segment_count + 1) * (file_bytes + scan_bytes) +
-         std::max(get_metadata_memory_bytes(segment_shape, chunk_shape), 2 * scan_bytes);
+         std::max(
+             get_metadata_memory_bytes(segment_shape, chunk_shape, get_max_element_bytes(scan)),
+             2 * scan_bytes);
 }
 
 }  // namespace
@@ -77,12 +89,7 @@ ReadLayout compute_read_layout(const ScanRequest& scan, const Region& region,
     layout.row_bytes += region.lon.size() * element_bytes;
     layout.chunk_bytes += round_up(get_cell_count(chunk_shape) * element_bytes, Arena::kAlignment);
   }
-  const std::size_t stored_bytes =
-      get_max_frame_bytes(get_cell_count(chunk_shape) * get_max_element_bytes(scan)) +
-      kChecksumBytes;
-  const std::size_t tile_row_bytes =
-      dataset.layout.segment_shape.lon / chunk_shape.lon * stored_bytes;
-  layout.read_buffer_bytes = std::clamp(kMaxCoalescedBytes, stored_bytes, tile_row_bytes);
+  layout.read_buffer_bytes = get_max_stored_chunk_bytes(chunk_shape, get_max_element_bytes(scan));
   layout.max_open_segment_count = std::min(layout.get_tile_count(), kMaxOpenSegmentCount);
   return layout;
 }
@@ -90,6 +97,20 @@ ReadLayout compute_read_layout(const ScanRequest& scan, const Region& region,
 std::size_t get_slot_bytes(const Dataset& dataset, std::size_t variable_index) {
   return ChunkSlot::get_memory_bytes(
       dataset.layout.chunk_shape, get_element_bytes(dataset.variables[variable_index].stored_type));
+}
+
+std::size_t get_read_ahead_bytes(const ScanRequest& scan, const ReadLayout& layout,
+                                 const Region& cells) {
+  const BlockShape& shape = scan.dataset->layout.chunk_shape;
+  // With more tiles, a segment does not stay open from one step to the next.
+  if (layout.region.time.size() <= shape.time ||
+      layout.get_tile_count() > layout.max_open_segment_count) {
+    return 0;
+  }
+  const std::size_t bytes_per_chunk = std::min<std::size_t>(
+      layout.chunk_bytes, kMaxReadAheadBytes / layout.chunk_rows.size() / layout.slot_column_count);
+  return find_blocks(cells.lat, shape.lat).size() * find_blocks(cells.lon, shape.lon).size() *
+         bytes_per_chunk;
 }
 
 std::size_t get_max_reply_bytes(const ScanRequest& scan, const ReadLayout& layout,
@@ -136,7 +157,11 @@ std::size_t compute_reader_memory_bytes(const ScanRequest& scan, const ReadLayou
                       get_segment_memory_bytes(scan, layout.max_open_segment_count);
   for (std::int64_t row = layout.tile_rows.begin; row < layout.tile_rows.end; ++row) {
     for (const TileSpan& span : layout.spans) {
-      bytes += get_block_capacity(get_max_reply_bytes(scan, layout, row, span));
+      const IndexRange lat = intersect_ranges(
+          layout.region.lat, get_block_cells(row, scan.dataset->layout.segment_shape.lat));
+      bytes +=
+          get_block_capacity(get_max_reply_bytes(scan, layout, row, span)) +
+          get_block_capacity(get_read_ahead_bytes(scan, layout, {.lat = lat, .lon = span.lon}));
     }
   }
   return bytes;

@@ -55,6 +55,10 @@ struct ReadLayout {
 /// Returns the storage of one decompressed chunk of a dataset variable, with its padding.
 [[nodiscard]] std::size_t get_slot_bytes(const Dataset& dataset, std::size_t variable_index);
 
+/// Returns the limit of the frames that are read ahead for `cells`, the region's part of one tile.
+[[nodiscard]] std::size_t get_read_ahead_bytes(const ScanRequest& scan, const ReadLayout& layout,
+                                               const Region& cells);
+
 /// Returns the limit of the remote replies for one tile of the region.
 [[nodiscard]] std::size_t get_max_reply_bytes(const ScanRequest& scan, const ReadLayout& layout,
                                               std::int64_t tile_row, const TileSpan& span);

@@ -76,7 +76,8 @@ ShardConstraint decode_constraint(BinaryDecoder& decoder) {
 
 bool is_consistent(const SegmentScan& scan) {
   const auto has_same_geometry = [&](const ShardDescriptor& shard) {
-    return shard.region == scan.shards.front().region &&
+    return shard.key.generation == scan.shards.front().key.generation &&
+           shard.region == scan.shards.front().region &&
            shard.segment_shape == scan.shards.front().segment_shape &&
            shard.chunk_shape == scan.shards.front().chunk_shape;
   };
@@ -126,8 +127,9 @@ std::string encode_read_request(const ReadRequest& request) {
     encode_constraint(constraint, encoder);
   }
   encoder.write_number<std::uint32_t>(request.scan.shards.size());
-  for (const ShardDescriptor& shard : request.scan.shards) {
-    encode_shard_descriptor(shard, encoder);
+  for (std::size_t index = 0; index < request.scan.shards.size(); ++index) {
+    encode_shard_descriptor(request.scan.shards[index], encoder);
+    encoder.write_number<ExpectedRead>(request.scan.get_expected_read(index));
   }
   return encoder.take_bytes();
 }
@@ -147,6 +149,7 @@ Result<ReadRequest> decode_read_request(ByteSpan bytes) {
   request.scan.constraints = decode_list(decoder, decode_constraint);
   for (auto count = decoder.read_number<std::uint32_t>(); count > 0; --count) {
     NEARCUT_ASSIGN_OR_RETURN(request.scan.shards.emplace_back(), decode_shard_descriptor(decoder));
+    request.scan.expected_reads.push_back(decoder.read_number<ExpectedRead>());
   }
   if (decoder.is_truncated() || decoder.get_remaining_bytes() > 0 || !is_consistent(request)) {
     return make_error(ErrorCode::invalid_argument,

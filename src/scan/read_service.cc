@@ -5,6 +5,7 @@
 #include "scan/chunk_slot.h"
 #include "scan/local_segment.h"
 #include "scan/read_protocol.h"
+#include "scan/segment_load.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/segment_store.h"
 
@@ -39,17 +40,12 @@ class ReplyBuilder {
         read_buffer_(allocate_padded_block(get_chunk_buffer_bytes(request.scan))),
         decode_buffer_(get_slot_memory_bytes(request.scan)) {}
 
-  Result<Block> build_reply(const BadShardHandler& report_bad_shard) {
+  Result<Block> build_reply() {
     std::int64_t index = request_.first_item_index;
     for (; index < order_.get_item_count() && statistics_.read_bytes < kMaxReadBytesPerRequest;
          ++index) {
-      const ReadItem item = order_.get_item(index);
-      const Result<bool> is_added = add_item(item);
+      NEARCUT_ASSIGN_OR_RETURN(const bool is_added, add_item(order_.get_item(index)));
       if (!is_added) {
-        report_bad_shard(request_.scan.shards[item.shard_index], is_added.error());
-        return tl::make_unexpected(is_added.error());
-      }
-      if (!*is_added) {
         break;
       }
     }
@@ -103,24 +99,23 @@ class ReplyBuilder {
 
 Result<std::size_t> get_read_service_memory_bytes(ByteSpan request) {
   NEARCUT_ASSIGN_OR_RETURN(const ReadRequest decoded, decode_read_request(request));
-  const ShardDescriptor& shard = decoded.scan.shards.front();
+  const ShardDescriptor& shard = find_widest_shard(decoded.scan);
   return get_block_capacity(decoded.max_reply_bytes) + 2 * request.size() +
          get_block_capacity(get_slot_memory_bytes(decoded.scan)) +
          get_block_capacity(get_chunk_buffer_bytes(decoded.scan) + kCodecPaddingBytes) +
-         decoded.scan.shards.size() *
-             get_metadata_memory_bytes(shard.segment_shape, shard.chunk_shape);
+         decoded.scan.shards.size() * get_metadata_memory_bytes(shard.segment_shape,
+                                                                shard.chunk_shape,
+                                                                get_element_bytes(shard.type));
 }
 
 Result<Block> serve_read_request(SegmentStore& store, ByteSpan request,
                                  const BadShardHandler& report_bad_shard) {
   NEARCUT_ASSIGN_OR_RETURN(const ReadRequest decoded, decode_read_request(request));
-  for (const ShardDescriptor& shard : decoded.scan.shards) {
-    store.prefetch_shard_header(shard.key);
-  }
+  prefetch_headers(store, decoded.scan, /*cells=*/{});
   NEARCUT_ASSIGN_OR_RETURN(LocalSegment segment,
                            LocalSegment::open(store, decoded.scan, report_bad_shard));
-  segment.set_prefetch_region(decoded.region);
-  return ReplyBuilder(decoded, segment).build_reply(report_bad_shard);
+  segment.set_region(decoded.region);
+  return ReplyBuilder(decoded, segment).build_reply();
 }
 
 }  // namespace nearcut

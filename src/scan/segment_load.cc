@@ -15,13 +15,27 @@ constexpr std::size_t kMaxMemoryBytes = 128 * kKibibyte;
 /// With the default layout, such a fraction of a shard costs as much as a request for its header.
 constexpr std::int64_t kChunksPerUnneededChunk = 16;
 
+/// Returns true if a reader of `cells` needs most of the frames that follow the header of a shard.
+bool needs_first_column(const SegmentScan& scan, std::size_t shard_index, const Region& cells) {
+  const ShardDescriptor& shard = scan.shards[shard_index];
+  const Region& stored = shard.region;
+  return scan.get_expected_read(shard_index) == ExpectedRead::all_layers &&
+         cells.lat.begin - stored.lat.begin < shard.chunk_shape.lat &&
+         2 * intersect_ranges(cells.lon,
+                              {stored.lon.begin, stored.lon.begin + shard.chunk_shape.lon})
+                     .size() >
+             std::min(shard.chunk_shape.lon, stored.lon.size()) &&
+         2 * cells.time.size() > stored.time.size();
+}
+
 }  // namespace
 
-bool needs_first_column(const ShardDescriptor& shard, const Region& cells) {
-  const Region& stored = shard.region;
-  return cells.lat.begin - stored.lat.begin < shard.chunk_shape.lat &&
-         cells.lon.begin - stored.lon.begin < shard.chunk_shape.lon &&
-         2 * cells.time.size() > stored.time.size();
+void prefetch_headers(const SegmentStore& store, const SegmentScan& scan, const Region& cells) {
+  for (std::size_t index = 0; index < scan.shards.size(); ++index) {
+    if (scan.get_expected_read(index) != ExpectedRead::nothing) {
+      store.prefetch_shard_header(scan.shards[index], needs_first_column(scan, index, cells));
+    }
+  }
 }
 
 void SegmentLoad::add_region(const ScanRequest& scan, const SegmentPosition& position,
@@ -48,7 +62,7 @@ std::int64_t SegmentLoad::load_chunks(SegmentStore& store) const {
   ShardRanges ranges;
   for (const Part& part : parts_) {
     if (auto segment = LocalSegment::open(store, part.scan, [](const auto&, const auto&) {})) {
-      segment->set_prefetch_region(part.cells);
+      segment->set_region(part.cells);
       segment->add_load_ranges(part.cells.time.begin, ranges);
     }
   }
@@ -68,7 +82,9 @@ bool SegmentLoad::needs_whole_shard(const ShardDescriptor& shard) const {
   const ChunkGrid grid(shard.region, shard.chunk_shape);
   std::vector<bool> is_needed(grid.get_chunk_count());
   for (const Part& part : parts_) {
-    if (std::ranges::count(part.scan.shards, shard.key, &ShardDescriptor::key) > 0) {
+    const auto match = std::ranges::find(part.scan.shards, shard.key, &ShardDescriptor::key);
+    if (match != part.scan.shards.end() &&
+        part.scan.get_expected_read(match - part.scan.shards.begin()) == ExpectedRead::all_layers) {
       const ChunkGrid chunks(part.cells, shard.chunk_shape);
       if (chunks.get_chunk_count() == grid.get_chunk_count()) {
         return true;
@@ -88,16 +104,18 @@ std::int64_t SegmentLoad::load_files(SegmentStore& store) const {
   };
   std::map<ShardKey, Shard> shards;
   for (const Part& part : parts_) {
-    for (const ShardDescriptor& descriptor : part.scan.shards) {
-      Shard& shard = shards[descriptor.key];
-      shard.descriptor = &descriptor;
-      shard.needs_first_column |= needs_first_column(descriptor, part.cells);
+    for (std::size_t index = 0; index < part.scan.shards.size(); ++index) {
+      if (part.scan.get_expected_read(index) != ExpectedRead::nothing) {
+        Shard& shard = shards[part.scan.shards[index].key];
+        shard.descriptor = &part.scan.shards[index];
+        shard.needs_first_column |= needs_first_column(part.scan, index, part.cells);
+      }
     }
   }
   std::vector<std::pair<DiskFile, IndexRange>> loads;
   for (const auto& [key, shard] : shards) {
     if (!needs_whole_shard(*shard.descriptor)) {
-      store.prefetch_shard_header(key, shard.needs_first_column);
+      store.prefetch_shard_header(*shard.descriptor, shard.needs_first_column);
     } else if (Result<DiskFile> file = store.open_raw_shard(key)) {
       if (const IndexRange range{0, static_cast<std::int64_t>(file->get_size())};
           !file->is_cached(range)) {

@@ -9,8 +9,8 @@ namespace nearcut {
 
 class SegmentStore;
 
-/// Returns true if a reader of `cells` needs most of the chunks that follow the header of `shard`.
-[[nodiscard]] bool needs_first_column(const ShardDescriptor& shard, const Region& cells);
+/// Starts to load the headers that a reader of `cells` is expected to need.
+void prefetch_headers(const SegmentStore& store, const SegmentScan& scan, const Region& cells);
 
 /// The union of what several readers will need of one local segment. Loading it at once takes fewer
 /// and larger disk requests than the readers would make.

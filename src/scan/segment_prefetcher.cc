@@ -9,15 +9,9 @@
 namespace nearcut {
 namespace {
 
-void prefetch_headers(SegmentStore& store, const SegmentScan& scan, const Region& cells) {
-  for (const ShardDescriptor& shard : scan.shards) {
-    store.prefetch_shard_header(shard.key, needs_first_column(shard, cells));
-  }
-}
-
 void prefetch_chunks(SegmentStore& store, const SegmentScan& scan, const Region& cells) {
   if (auto segment = LocalSegment::open(store, scan, [](const auto&, const auto&) {})) {
-    segment->set_prefetch_region(cells);
+    segment->set_region(cells);
     segment->prefetch_chunks();
   }
 }

@@ -261,18 +261,19 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return {};
   }
 
-  /// Fills slot `first_index` of a variable in `span`, and the following ones up to the first that
+  /// Fills the slots `indices` of a variable in `span`, up to the first that
   /// can be borrowed. Calls `use_slot(index)` for each that it reads, while its frame is still in
   /// the read buffer.
   template <typename Function>
   Status fill_slots(std::size_t shard_index, const Region& span_cells, const TileSpan& span,
-                    std::int64_t first_index, bool is_visited, const Function& use_slot) {
+                    IndexRange indices, bool is_visited, const Function& use_slot) {
+    const std::int64_t first_index = indices.begin;
     const SegmentPart part = open_part(span_cells, span);
     const ShardDescriptor& shard = part.scan->shards[shard_index];
     ChunkRow row{shard_index,
                  {span_cells.time.begin / shard.chunk_shape.time,
                   span_cells.lat.begin / shard.chunk_shape.lat, span.chunks.begin + first_index},
-                 span.chunks.size() - first_index};
+                 indices.size()};
     ChunkSlot* const first_slot = &get_slots(shard_index, row.first.lat, span)[first_index];
     for (std::int64_t index = 0; index < row.chunk_count && has_partners(); ++index) {
       const ChunkUse use = describe_use(part, row, index, span_cells, is_visited);
@@ -381,8 +382,9 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     for (std::int64_t index = 0; index < std::ssize(slots); index = next_index) {
       const Region cells = get_chunk_cells(span_cells, span.chunks.begin + index);
       if (!slots[index].has_cells(cells)) {
-        NEARCUT_RETURN_IF_ERROR(
-            fill_slots(shard_index, span_cells, span, index, /*is_visited=*/false, copy_slot));
+        NEARCUT_RETURN_IF_ERROR(fill_slots(shard_index, span_cells, span,
+                                           {index, std::ssize(slots)}, /*is_visited=*/false,
+                                           copy_slot));
       }
       if (next_index == index) {
         const auto copy_cells = [&] { return copy_slot(index); };
@@ -394,46 +396,53 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return {};
   }
 
-  /// Fills the slots of one variable in `span` for visit_span_chunks().
-  Status keep_chunks(std::size_t shard_index, const Region& span_cells, const TileSpan& span) {
-    const std::span slots =
-        get_slots(shard_index, span_cells.lat.begin / dataset_.layout.chunk_shape.lat, span);
-    for (std::int64_t index = 0; index < std::ssize(slots); ++index) {
-      if (!slots[index].has_cells(get_chunk_cells(span_cells, span.chunks.begin + index))) {
-        NEARCUT_RETURN_IF_ERROR(fill_slots(shard_index, span_cells, span, index,
-                                           /*is_visited=*/true,
-                                           [](std::int64_t) { return Status(); }));
-      }
-    }
-    return {};
+  /// Returns true if the variable only selects cells, and the chunk of the only other one already
+  /// states which.
+  [[nodiscard]] bool is_selection_implied(std::size_t shard_index, const ChunkSlot& first_slot) {
+    return shard_index == 1 && selectors_.size() == 2 && selectors_[1] &&
+           scan_.constraints.size() == 1 && first_slot.is_compressed() &&
+           first_slot.get_scope() == ChunkScope::kept_exactly;
   }
 
-  /// Returns true if the second of two variables only selects cells, and the chunks of the first
-  /// already state which.
-  [[nodiscard]] bool is_selection_implied(std::int64_t chunk_row, const TileSpan& span) {
-    const auto is_exact = [](const ChunkSlot& slot) {
-      return slot.is_compressed() && slot.get_scope() == ChunkScope::kept_exactly;
-    };
-    return selectors_.size() == 2 && selectors_[1] && scan_.constraints.size() == 1 &&
-           std::ranges::all_of(get_slots(0, chunk_row, span), is_exact);
+  /// Fills the slots of one variable in `span` for visit_span_chunks().
+  Status keep_chunks(std::size_t shard_index, const Region& span_cells, const TileSpan& span) {
+    const std::int64_t chunk_row = span_cells.lat.begin / dataset_.layout.chunk_shape.lat;
+    const std::span slots = get_slots(shard_index, chunk_row, span);
+    const std::span first_slots = get_slots(0, chunk_row, span);
+    for (std::int64_t index = 0; index < std::ssize(slots); ++index) {
+      if (is_selection_implied(shard_index, first_slots[index]) ||
+          slots[index].has_cells(get_chunk_cells(span_cells, span.chunks.begin + index))) {
+        continue;
+      }
+      std::int64_t end_index = index + 1;
+      while (end_index < std::ssize(slots) &&
+             !is_selection_implied(shard_index, first_slots[end_index])) {
+        ++end_index;
+      }
+      NEARCUT_RETURN_IF_ERROR(fill_slots(shard_index, span_cells, span, {index, end_index},
+                                         /*is_visited=*/true,
+                                         [](std::int64_t) { return Status(); }));
+    }
+    return {};
   }
 
   Status visit_span_chunks(const Region& span_cells, const TileSpan& span,
                            const ChunkVisitor& visitor) {
     const BlockShape& shape = dataset_.layout.chunk_shape;
     const std::int64_t chunk_row = span_cells.lat.begin / shape.lat;
-    std::size_t kept_count = 0;
-    while (kept_count < selectors_.size() &&
-           !(kept_count == 1 && is_selection_implied(chunk_row, span))) {
-      NEARCUT_RETURN_IF_ERROR(keep_chunks(kept_count++, span_cells, span));
+    for (std::size_t shard_index = 0; shard_index < selectors_.size(); ++shard_index) {
+      NEARCUT_RETURN_IF_ERROR(keep_chunks(shard_index, span_cells, span));
     }
-    visited_chunks_.assign(selectors_.size(), {ChunkForm::constant, {}, ChunkScope::selection});
+    visited_chunks_.resize(selectors_.size());
     for (std::int64_t index = 0; index < span.chunks.size(); ++index) {
       const Region cells = get_chunk_cells(span_cells, span.chunks.begin + index);
       std::size_t cropped_offset = 0;
-      for (std::size_t shard_index = 0; shard_index < kept_count; ++shard_index) {
+      for (std::size_t shard_index = 0; shard_index < selectors_.size(); ++shard_index) {
         ChunkSlot& slot = get_slots(shard_index, chunk_row, span)[index];
-        if (const std::optional<EncodedChunk> chunk = slot.find_encoded_chunk()) {
+        if (is_selection_implied(shard_index, get_slots(0, chunk_row, span)[index])) {
+          visited_chunks_[shard_index] = {ChunkForm::constant, {}, ChunkScope::selection};
+        } else if (const std::optional<EncodedChunk> chunk =
+                       slot.find_encoded_chunk(cells, statistics_)) {
           visited_chunks_[shard_index] = *chunk;
         } else {
           NEARCUT_RETURN_IF_ERROR(crop_chunk(slot, shard_index, cells, cropped_offset));

@@ -9,6 +9,7 @@
 #include "base/simd_test_support.h"
 #include "scan/read_service.h"
 #include "storage/codec/chunk_codec.h"
+#include "storage/shard_parity.h"
 #include "storage/test_support.h"
 #include "stream/buffer.h"
 
@@ -18,6 +19,9 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
+
+/// Spans two even sectors.
+const std::string kUnrestorableBytes(3 * kSectorBytes, 'x');
 
 class TestReplicas final : public ReplicaAccess {
  public:
@@ -318,6 +322,124 @@ TEST_F(SegmentReaderTest, SelectsTheValidCellsThatSatisfyAConstraint) {
   }
 }
 
+/// Has a layered variable 0, its quality 1, and a flag 2, in chunks of three panels.
+class LayeredReaderTest : public SegmentReaderTest {
+ protected:
+  static ValueBits get_bits(const CellIndex& cell) {
+    const std::int64_t patch = cell.time + cell.lat / 9 + cell.lon / 25;
+    // Row 1 of the chunks is cloudy, and the values of column 1 are constant at step 2.
+    if (cell.variable == 1) {
+      return cell.lat / 100 == 1 && cell.lon < 500 ? patch % 3 : patch % 6;
+    }
+    return patch % 11 == 0 || (cell.time == 2 && cell.lon / 300 == 1) ? 0x8000
+                                                                      : get_pattern_bits(cell) % 64;
+  }
+
+  void SetUp() override {
+    dataset.variables[1].name = dataset.quality_variable_name = "quality";
+    dataset.variables[0].packings.front().missing_values = {INT16_MIN};
+    dataset.variables[2].is_flag = true;
+    load_dataset(dataset, get_bits);
+  }
+
+  /// Checks the kept cells and their values, and returns the stored bytes that were read.
+  std::uint64_t read_masked(const Region& region, double inclusive_min, double inclusive_max,
+                            bool is_selected) {
+    const ValueConstraint constraint{1, inclusive_min, inclusive_max};
+    scan = {std::make_shared<Dataset>(dataset), {0, 1, 2}, {constraint}};
+    create_reader();
+    EXPECT_TRUE(!is_selected || reader->enable_selection(constraint));
+    get_value(reader->open_region(region));
+    const std::int64_t stride = get_row_stride(region.lon.size());
+    std::vector<std::uint16_t> values(stride);
+    std::vector<std::uint16_t> flags(stride);
+    std::vector<std::uint8_t> quality(stride);
+    for (std::int64_t row = 0; row < region.time.size() * region.lat.size(); ++row) {
+      CellIndex cell{0, region.time.begin + row / region.lat.size(), 0,
+                     region.lat.begin + row % region.lat.size(), region.lon.begin};
+      get_value(reader->read_rows(cell.time, {cell.lat, cell.lat + 1},
+                                  std::array{reinterpret_cast<std::byte*>(values.data()),
+                                             reinterpret_cast<std::byte*>(quality.data()),
+                                             reinterpret_cast<std::byte*>(flags.data())}));
+      const ByteSet kept = compute_selected_bytes(
+          DataType::int8, dataset.variables[1].get_packing(cell.time), constraint);
+      for (std::int64_t x = 0; x < region.lon.size(); ++x, ++cell.lon) {
+        const ValueBits level = get_bits({1, cell.time, 0, cell.lat, cell.lon});
+        const bool is_kept = is_selected ? (quality[x / 8] >> x % 8 & 1) != 0 : kept[quality[x]];
+        if (is_kept != kept[level] ||
+            (is_kept && (values[x] != get_bits(cell) || (!is_selected && quality[x] != level) ||
+                         flags[x] != get_bits({2, cell.time, 0, cell.lat, cell.lon})))) {
+          ADD_FAILURE() << "time=" << cell.time << " lat=" << cell.lat << " lon=" << cell.lon;
+          return 0;
+        }
+      }
+    }
+    return statistics.read_bytes;
+  }
+
+  void remove_quality_shards() {
+    for (const ShardDescriptor& shard : list_shards(dataset)) {
+      for (const TestStore* store : {&replicas->local, &replicas->remote}) {
+        if (shard.key.variable_index == 1) {
+          std::filesystem::remove(store->get_path(shard.key));
+        }
+      }
+    }
+  }
+
+  Dataset dataset = make_dataset({3, 4}, 190, 850, {{4, 200, 600}, {1, 100, 300}},
+                                 {DataType::int16, DataType::int8, DataType::int16});
+  const Region whole{{0, 4}, 0, {0, 190}, {0, 850}};
+};
+
+TEST_F(LayeredReaderTest, EveryMaskKeepsTheSameCellsWithAndWithoutLayersOnEitherReplica) {
+  Dataset unlayered = dataset;
+  unlayered.quality_variable_name.clear();
+  replicas->remote.write_dataset(unlayered, get_bits);
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 40; ++iteration) {
+    SCOPED_TRACE(iteration);
+    if (iteration == 20) {
+      replicas->local.write_dataset(unlayered, get_bits);
+      replicas->remote.write_dataset(dataset, get_bits);
+    }
+    replicas->is_local = [&](auto&) { return random() % 2 == 0; };
+    const Region region{draw_range(random, whole.time), 0, draw_range(random, whole.lat),
+                        draw_range(random, whole.lon)};
+    read_masked(region, std::array{3.0, 4.0, 4.0, 5.0}[random() % 4],
+                std::array{4.0, 5.0, HUGE_VAL}[random() % 3], random() % 4 != 0);
+  }
+}
+
+TEST_F(LayeredReaderTest, AMaskThatEqualsTheUpperLayerNeedsNeitherTheLowerOneNorTheQuality) {
+  const Region region{{0, 3}, 0, whole.lat, whole.lon};
+  const std::uint64_t all_bytes = read_masked(region, 0, 5, /*is_selected=*/true);
+  const std::uint64_t best_bytes = read_masked(region, 5, 5, /*is_selected=*/true);
+  EXPECT_LT(best_bytes, 0.75 * all_bytes);
+  remove_quality_shards();
+  EXPECT_LT(read_masked(region, 4, 5, /*is_selected=*/true), best_bytes);
+  for (const bool is_local : {true, false}) {
+    replicas->is_local = [&](auto&) { return is_local; };
+    read_masked(whole, 4, HUGE_VAL, /*is_selected=*/true);
+  }
+  EXPECT_THAT(replicas->bad_local_keys, IsEmpty());
+}
+
+TEST_F(LayeredReaderTest, ALaterPackingOfTheQualityChangesWhichLayersAreRead) {
+  Packing narrower{.time_begin = 1};
+  narrower.valid_max = 4;
+  for (const Packing& packing :
+       {Packing{1, 1, 1}, Packing{1, 1, -1}, Packing{1, -1, 5}, narrower, Packing{1, 1, 0, {4}}}) {
+    dataset.variables[1].packings = {Packing{}, packing};
+    read_masked(whole, 4, HUGE_VAL, /*is_selected=*/true);
+  }
+}
+
+TEST_F(LayeredReaderTest, APointSeriesReadsOnePanel) {
+  const std::uint64_t chunk_bytes = read_masked({{0, 4}, 0, {0, 1}, {0, 300}}, 4, 5, true);
+  EXPECT_LT(read_masked({{0, 4}, 0, {0, 1}, {100, 104}}, 4, 5, true), 0.36 * chunk_bytes);
+}
+
 TEST_F(SegmentReaderTest, ReadsValidityWhereFramesDetermineIt) {
   constexpr std::array kTypes = {DataType::int8, DataType::int16, DataType::float32,
                                  DataType::float64};
@@ -410,9 +532,34 @@ TEST_F(SegmentReaderTest, ContinuesRemotelyAfterACorruptChunk) {
   expect_pattern(tile);
   EXPECT_THAT(replicas->requests, IsEmpty());
   const auto path = replicas->local.get_path(tile_key);
-  overwrite_bytes(path, std::filesystem::file_size(path) / 2, "corrupt");
+  overwrite_bytes(path, std::filesystem::file_size(path) / 2, kUnrestorableBytes);
   expect_pattern(tile);
   EXPECT_THAT(replicas->bad_local_keys, ElementsAre(tile_key));
+  EXPECT_GT(statistics.network_bytes, 0U);
+}
+
+TEST_F(SegmentReaderTest, RestoresAnyTwoAdjacentSectorsOfTheOnlyReplica) {
+  load_dataset(
+      make_dataset({8}, 25, 200, {{8, 25, 200}, {1, 25, 100}}, {DataType::int16, DataType::int8}));
+  const Region region{{0, 8}, 0, {0, 25}, {0, 200}};
+  for (const bool is_local : {true, false}) {
+    replicas->is_local = [&](auto&) { return is_local; };
+    const auto path = (is_local ? replicas->local : replicas->remote).get_path(tile_key);
+    auto& bad_keys = is_local ? replicas->bad_local_keys : replicas->bad_remote_keys;
+    const std::string intact = get_value(read_file(path));
+    const std::uint64_t data_bytes = ParityLayout::for_file(intact.size())->get_data_bytes();
+    for (std::size_t offset = 0; offset < intact.size(); offset += kSectorBytes) {
+      SCOPED_TRACE(offset);
+      std::string corrupt = intact;
+      std::fill_n(&corrupt[offset], std::min(2 * kSectorBytes, intact.size() - offset), 'x');
+      get_value(write_file_atomically(path, corrupt));
+      bad_keys.clear();
+      create_reader();
+      expect_pattern(region);
+      EXPECT_EQ(bad_keys.empty(), offset >= data_bytes);
+      EXPECT_EQ(statistics.network_bytes == 0, is_local);
+    }
+  }
 }
 
 TEST_F(SegmentReaderTest, ReadsAMissingLocalRegionWithinItsSmallerMemory) {
@@ -448,7 +595,7 @@ TEST_F(SegmentReaderTest, RejectsAShardWithOtherTimeSteps) {
 TEST_F(SegmentReaderTest, FailsWhenNoReplicaIsReadable) {
   load_tiled_dataset();
   std::filesystem::remove(replicas->local.get_path(tile_key));
-  overwrite_bytes(replicas->remote.get_path(tile_key), 100000, "corrupt");
+  overwrite_bytes(replicas->remote.get_path(tile_key), 100000, kUnrestorableBytes);
   EXPECT_THAT(read_region(tile), FailsWith(ErrorCode::data_loss, "corrupt chunk"));
   EXPECT_THAT(replicas->bad_local_keys, Contains(tile_key));
   EXPECT_THAT(replicas->bad_remote_keys, Contains(tile_key));

@@ -3,18 +3,25 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <numeric>
 #include <vector>
 
 #include "base/hash.h"
 #include "scan/read_protocol.h"
+#include "storage/shard_chunks.h"
+#include "storage/shard_parity.h"
 #include "storage/shard_writer.h"
 #include "storage/test_shard_output.h"
 
 namespace nearcut {
 namespace {
 
-const ShardDescriptor kShard{
-    {"uuid", "generation"}, DataType::int16, {4, 2, 4}, {2, 1, 2}, {{1, 3}, 0, {0, 2}, {0, 3}}};
+/// Has two panels and two layers.
+const ShardDescriptor kShard{{"uuid", "generation"},
+                             DataType::int16,
+                             {4, 120, 128},
+                             {1, 120, 128},
+                             {{1, 3}, 0, {0, 2}, {0, 70}}};
 
 /// Applies `edits`, each a 16-bit offset and a byte, to a valid encoding.
 std::string apply_edits(std::string bytes, ByteSpan edits) {
@@ -31,16 +38,44 @@ void update_checksum(std::span<char> section) {
   std::memcpy(section.last(kChecksumBytes).data(), &checksum, kChecksumBytes);
 }
 
-void fuzz_shard(ByteSpan edits) {
-  const std::vector<std::int16_t> cells = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
+std::string write_shard() {
+  std::vector<std::int16_t> cells(kShard.region.get_cell_count());
+  std::iota(cells.begin(), cells.end(), 0);
   std::string shard;
-  ShardWriter writer = ShardWriter::create(kShard, make_memory_output(shard)).value();
-  if (!writer.add_cells(kShard.region, {cells.data(), 3, 6}) || !writer.finish()) {
+  ShardWriter writer =
+      ShardWriter::create(kShard, make_memory_output(shard), /*spool=*/{}, LayerRule{1, {4, 127}})
+          .value();
+  // The bytes of the cells serve as their qualities.
+  const CellView view = make_dense_view(cells.data(), kShard.region);
+  if (!writer.add_cells(kShard.region, view, view) || !writer.finish()) {
     std::abort();
   }
-  shard = apply_edits(shard, edits);
-  update_checksum(std::span(shard).first(get_shard_header_bytes(kShard)));
-  std::ignore = verify_shard(make_memory_input(as_byte_span(shard)));
+  return shard;
+}
+
+void fuzz_shard(ByteSpan edits) {
+  static const std::string valid = write_shard();
+  static const ShardMetadata metadata =
+      read_shard_metadata(make_memory_input(as_byte_span(valid))).value();
+  std::string shard =
+      apply_edits(valid.substr(0, metadata.end_offset), edits) + valid.substr(metadata.end_offset);
+  // The edits lie within one sector, which the parity restores.
+  std::string restored;
+  if (!copy_restored_shard(make_memory_input(as_byte_span(shard)), make_memory_output(restored)) ||
+      restored != valid) {
+    std::abort();
+  }
+  update_checksum(std::span(shard).first(metadata.header_bytes));
+  const ShardInput input = make_memory_input(as_byte_span(shard));
+  std::ignore = verify_shard(input);
+  if (const auto reader = ShardCellReader::open(input)) {
+    const ShardDescriptor& descriptor = reader->get_metadata().descriptor;
+    const ChunkGrid& grid = reader->get_metadata().grid;
+    const Block cells(descriptor.get_chunk_bytes());
+    std::ignore = reader->read_cells(
+        intersect_regions(grid.get_chunk_region(grid.get_position(0)), descriptor.region),
+        cells.data());
+  }
 }
 
 void fuzz_read_request(ByteSpan edits) {

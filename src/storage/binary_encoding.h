@@ -26,6 +26,14 @@ class BinaryEncoder {
     bytes_.append(reinterpret_cast<const char*>(&bits), byte_count);
   }
 
+  /// Writes LEB128: seven bits per byte, and the eighth if more follow.
+  void write_varint(std::uint32_t value) {
+    for (; value >= 0x80; value >>= 7) {
+      write_number<std::uint8_t>(value | 0x80);
+    }
+    write_number<std::uint8_t>(value);
+  }
+
   /// `text` has at most 255 bytes.
   void write_text(std::string_view text) {
     write_number<std::uint8_t>(text.size());
@@ -62,6 +70,19 @@ class BinaryDecoder {
     T value{};
     if (const ByteSpan bytes = read_bytes(byte_count); !bytes.empty()) {
       std::memcpy(&value, bytes.data(), byte_count);
+    }
+    return value;
+  }
+
+  /// Reads at most four bytes.
+  [[nodiscard]] std::uint32_t read_varint() {
+    std::uint32_t value = 0;
+    for (int shift = 0; shift < 28; shift += 7) {
+      const auto byte = read_number<std::uint8_t>();
+      value |= (byte & 0x7fU) << shift;
+      if (byte < 0x80) {
+        break;
+      }
     }
     return value;
   }

@@ -48,6 +48,7 @@ class ChunkGrid {
 
   [[nodiscard]] std::int64_t get_chunk_count() const { return chunks_.get_cell_count(); }
   [[nodiscard]] std::int64_t get_column_count() const { return chunks_.lon.size(); }
+  [[nodiscard]] std::int64_t get_time_count() const { return chunks_.time.size(); }
 
   [[nodiscard]] std::int64_t get_index(const ChunkPosition& position) const {
     const std::int64_t row_index = (position.time - chunks_.time.begin) * chunks_.lat.size() +
@@ -69,6 +70,18 @@ class ChunkGrid {
     return {chunks_.time.begin + index % chunks_.time.size(),
             chunks_.lat.begin + column_index % chunks_.lat.size(),
             chunks_.lon.begin + column_index / chunks_.lat.size()};
+  }
+
+  /// The inverse of get_stored_position().
+  [[nodiscard]] std::int64_t get_stored_index(const ChunkPosition& position) const {
+    const std::int64_t column_index = (position.lon - chunks_.lon.begin) * chunks_.lat.size() +
+                                      (position.lat - chunks_.lat.begin);
+    return column_index * chunks_.time.size() + (position.time - chunks_.time.begin);
+  }
+
+  /// Returns the number of earlier chunks in time at the position of a stored index.
+  [[nodiscard]] std::int64_t get_stored_time_index(std::int64_t index) const {
+    return index % chunks_.time.size();
   }
 
   /// Returns the cells of the whole chunk, which may extend beyond the region.

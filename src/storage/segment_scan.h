@@ -16,6 +16,10 @@ struct ShardConstraint {
   std::vector<Packing> packings;
 };
 
+/// What a scan needs of a shard of the current format. It only guides the loads that precede the
+/// header.
+enum class ExpectedRead : std::uint8_t { all_layers, upper_layer, nothing };
+
 /// A ScanRequest restricted to one generation of one segment. It refers to no Dataset, so a node
 /// can serve it without the catalog.
 struct SegmentScan {
@@ -23,6 +27,13 @@ struct SegmentScan {
   std::vector<ShardDescriptor> shards;
   /// ValueConstraint::variable_index indexes `shards`.
   std::vector<ShardConstraint> constraints;
+  /// One per variable, or empty if all are ExpectedRead::all_layers.
+  std::vector<ExpectedRead> expected_reads;
+
+  [[nodiscard]] ExpectedRead get_expected_read(std::size_t shard_index) const {
+    return shard_index < expected_reads.size() ? expected_reads[shard_index]
+                                               : ExpectedRead::all_layers;
+  }
 };
 
 [[nodiscard]] SegmentScan describe_segment_scan(const ScanRequest& scan,

@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "storage/shard_cache.h"
+#include "storage/shard_parity.h"
 #include "storage/zarr_metadata.h"
 
 namespace nearcut {
@@ -145,12 +146,13 @@ Status SegmentStore::sync_generation(const std::string& dataset_uuid,
   return {};
 }
 
-Result<std::shared_ptr<const ShardFile>> SegmentStore::open_shard(const ShardKey& key) {
+Result<std::shared_ptr<const ShardFile>> SegmentStore::open_shard(const ShardKey& key,
+                                                                  std::int64_t prefix_bytes) {
   NEARCUT_RETURN_IF_ERROR(validate_identifiers(key.dataset_uuid, key.generation));
   std::optional<Error> error;
   for (std::size_t probe = 0; probe < get_disk_count(); ++probe) {
     Disk& disk = get_disk(key, probe);
-    auto file = cache_->open_file(disk, get_shard_path(disk, key));
+    auto file = cache_->open_file(disk, get_shard_path(disk, key), prefix_bytes);
     if (file) {
       NEARCUT_RETURN_IF_ERROR(check_shard_key((*file)->get_metadata().descriptor.key, key));
       return file;
@@ -162,12 +164,13 @@ Result<std::shared_ptr<const ShardFile>> SegmentStore::open_shard(const ShardKey
   return tl::make_unexpected(*std::move(error));
 }
 
-void SegmentStore::prefetch_shard_header(const ShardKey& key, bool includes_chunks) const {
+void SegmentStore::prefetch_shard_header(const ShardDescriptor& shard, bool includes_chunks) const {
+  const ShardKey& key = shard.key;
   if (validate_identifiers(key.dataset_uuid, key.generation)) {
     Disk& disk = get_disk(key, /*probe_index=*/0);
     prefetch_file_prefix(
         disk, get_shard_path(disk, key),
-        includes_chunks ? disk.get_directory().get_max_load_bytes() : kShardPrefixBytes);
+        includes_chunks ? disk.get_directory().get_max_load_bytes() : estimate_header_bytes(shard));
   }
 }
 
@@ -183,6 +186,18 @@ Result<DiskFile> SegmentStore::open_raw_shard(const ShardKey& key) {
     }
   }
   return DiskFile::open(*disk, get_shard_path(*disk, key));
+}
+
+Result<StagedShard> SegmentStore::stage_restored_shard(const ShardKey& key) {
+  NEARCUT_ASSIGN_OR_RETURN(const DiskFile file, open_raw_shard(key));
+  if (!ParityLayout::for_file(file.get_size())) {
+    return make_error(ErrorCode::data_loss, "shard [{}] has no parity", format_shard_key(key));
+  }
+  NEARCUT_ASSIGN_OR_RETURN(StagedShard shard, stage_shard(key, file.get_size()));
+  NEARCUT_RETURN_IF_ERROR(
+      copy_restored_shard(make_sector_input(file, read_meter_), shard.get_output()));
+  NEARCUT_RETURN_IF_ERROR(shard.seal());
+  return shard;
 }
 
 Status SegmentStore::throttle_read(std::uint64_t byte_count) {

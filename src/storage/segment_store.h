@@ -68,17 +68,22 @@ class SegmentStore {
 
   /// Returns the current file, through the cache. Returns ErrorCode::not_found if there is none,
   /// and ErrorCode::data_loss if its header or index is corrupt or states another key. The store
-  /// must outlive the result.
-  [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_shard(const ShardKey& key);
+  /// must outlive the result. The first request reads `prefix_bytes`.
+  [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_shard(
+      const ShardKey& key, std::int64_t prefix_bytes = kShardPrefixBytes);
 
   /// Starts the disk requests of open_shard(). With `includes_chunks`, the header's request also
   /// reads the first chunks. Never blocks.
-  void prefetch_shard_header(const ShardKey& key, bool includes_chunks = false) const;
+  void prefetch_shard_header(const ShardDescriptor& shard, bool includes_chunks = false) const;
 
   /// Returns the file of open_shard() without reading or validating it. The caller accounts for its
   /// reads with throttle_read().
   [[nodiscard]] Result<DiskFile> open_raw_shard(const ShardKey& key);
   [[nodiscard]] Status throttle_read(std::uint64_t byte_count);
+
+  /// Returns a copy of the file of open_raw_shard() whose bad sectors are restored from its parity.
+  /// Returns ErrorCode::data_loss or ErrorCode::io_error if that is impossible.
+  [[nodiscard]] Result<StagedShard> stage_restored_shard(const ShardKey& key);
 
   /// Tests for the file on the healthy disks, without reading it.
   [[nodiscard]] bool contains_shard(const ShardKey& key) const;

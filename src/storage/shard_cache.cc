@@ -3,11 +3,11 @@
 namespace nearcut {
 
 std::size_t ShardCache::Entry::get_memory_bytes() const {
-  return ShardFile::get_memory_bytes(file->get_metadata().chunks.size());
+  return ShardFile::kOverheadBytes + file->get_metadata().get_memory_bytes();
 }
 
-Result<std::shared_ptr<const ShardFile>> ShardCache::open_file(Disk& disk,
-                                                               const std::string& path) {
+Result<std::shared_ptr<const ShardFile>> ShardCache::open_file(Disk& disk, const std::string& path,
+                                                               std::int64_t prefix_bytes) {
   // If the file changes after this, the version is outdated and the next call opens it again.
   const Result<FileVersion> version = find_file_version(disk, path);
   if (!version) {
@@ -18,7 +18,7 @@ Result<std::shared_ptr<const ShardFile>> ShardCache::open_file(Disk& disk,
     return cached_file;
   }
   NEARCUT_ASSIGN_OR_RETURN(DiskFile file, DiskFile::open(disk, path));
-  auto shard = ShardFile::open(std::move(file), read_meter_);
+  auto shard = ShardFile::open(std::move(file), read_meter_, prefix_bytes);
   if (!shard) {
     return make_error(shard.error().code, "'{}': {}", path, shard.error().message);
   }

@@ -22,8 +22,8 @@ class ShardCache {
 
   /// Returns the file that is at `path` now. A cached file is used only if its inode, size and
   /// change time are the same.
-  [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_file(Disk& disk,
-                                                                   const std::string& path);
+  [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_file(
+      Disk& disk, const std::string& path, std::int64_t prefix_bytes = kShardPrefixBytes);
 
   /// Closes the files whose paths start with `path_prefix`, which frees the space of deleted ones.
   void evict_files(std::string_view path_prefix);

@@ -13,14 +13,17 @@ class ShardTest : public testing::Test {
       make_dataset({1, 2, 7, 12}, 7, 30, {{12, 8, 40}, {3, 4, 20}}, {DataType::int16});
   const ShardDescriptor descriptor = describe_shard(dataset, 0, {}, dataset.extents[2]);
   const std::string shard = make_shard(dataset, descriptor);
+  const ShardMetadata metadata =
+      get_value(read_shard_metadata(make_memory_input(as_byte_span(shard))));
   std::string output;
 };
 
 TEST_F(ShardTest, TailShardStatesItsIdentityAndHoldsOnlyItsChunks) {
   EXPECT_EQ(get_value(verify_bytes(shard)), descriptor);
   EXPECT_EQ(descriptor.region, (Region{{2, 7}, 0, {0, 7}, {0, 30}}));
-  EXPECT_EQ(get_value(read_shard_metadata(make_memory_input(as_byte_span(shard)))).chunks.size(),
-            3U * 2 * 2);
+  EXPECT_EQ(
+      get_value(read_shard_metadata(make_memory_input(as_byte_span(shard)))).grid.get_chunk_count(),
+      3 * 2 * 2);
   EXPECT_LE(shard.size(), get_max_shard_bytes(descriptor));
 }
 
@@ -41,19 +44,19 @@ TEST_F(ShardTest, DetectsEveryTruncationAndAnExtension) {
 
 TEST_F(ShardTest, NamesAnUnknownFormatVersion) {
   std::string newer = shard;
-  newer[8] = 3;
-  EXPECT_THAT(verify_bytes(newer), FailsWith(ErrorCode::data_loss, "format_version=3"));
+  newer[8] = 4;
+  EXPECT_THAT(verify_bytes(newer), FailsWith(ErrorCode::data_loss, "format_version=4"));
 
-  const std::size_t checksum_offset = get_shard_header_bytes(descriptor) - kChecksumBytes;
+  const std::size_t checksum_offset = metadata.header_bytes - kChecksumBytes;
   const std::uint32_t checksum = compute_crc32c(as_byte_span(newer).first(checksum_offset));
   std::memcpy(&newer[checksum_offset], &checksum, sizeof(checksum));
-  EXPECT_THAT(verify_bytes(newer), FailsWith(ErrorCode::failed_precondition, "format_version=3"));
+  EXPECT_THAT(verify_bytes(newer), FailsWith(ErrorCode::failed_precondition, "format_version=4"));
 }
 
 TEST_F(ShardTest, WriterRejectsPartialRepeatedAndMissingChunks) {
   ShardWriter writer = get_value(ShardWriter::create(descriptor, make_memory_output(output)));
   const auto add_region = [&](const Region& region) {
-    return writer.add_cells(region, make_dense_view(make_cells(dataset, 0, region), region));
+    return writer.add_cells(region, make_dense_view(make_cells(dataset, 0, region).data(), region));
   };
   EXPECT_THAT(add_region({{3, 6}, 0, {0, 4}, {0, 19}}),
               FailsWith(ErrorCode::invalid_argument, "lon=0:19"));
@@ -65,25 +68,29 @@ TEST_F(ShardTest, WriterRejectsPartialRepeatedAndMissingChunks) {
   EXPECT_THAT(writer.finish(), FailsWith(ErrorCode::failed_precondition, "11 of its 12"));
 }
 
-TEST_F(ShardTest, AcceptsChunksInAnyOrder) {
+TEST_F(ShardTest, BytesDoNotDependOnTheOrderOfTheChunks) {
   ShardWriter writer = get_value(ShardWriter::create(descriptor, make_memory_output(output)));
   for (const Region region :
        {Region{{2, 7}, 0, {0, 7}, {20, 30}}, Region{{2, 7}, 0, {0, 7}, {0, 20}}}) {
-    get_value(writer.add_cells(region, make_dense_view(make_cells(dataset, 0, region), region)));
+    get_value(
+        writer.add_cells(region, make_dense_view(make_cells(dataset, 0, region).data(), region)));
   }
   EXPECT_EQ(get_value(writer.finish()), shard.size());
   EXPECT_EQ(get_value(verify_bytes(output)), descriptor);
-  EXPECT_NE(output, shard);
+  EXPECT_EQ(output, shard);
 }
 
 TEST_F(ShardTest, HeaderAloneLocatesChunksAndEachTimeSeriesIsContiguous) {
-  const std::string header = shard.substr(0, get_shard_header_bytes(descriptor));
-  const ShardMetadata metadata = get_value(
+  const std::string header = shard.substr(0, metadata.header_bytes);
+  const ShardMetadata located = get_value(
       read_shard_metadata({shard.size(), make_memory_input(as_byte_span(header)).read_at}));
-  constexpr std::size_t kColumnCount = 4;
-  for (std::size_t index = kColumnCount; index < metadata.chunks.size(); ++index) {
-    const ChunkEntry& earlier = metadata.chunks[index - kColumnCount];
-    EXPECT_EQ(metadata.chunks[index].offset, earlier.offset + earlier.stored_bytes);
+  for (const ChunkPosition position : {ChunkPosition{1, 0, 0}, {2, 0, 0}, {1, 1, 1}, {2, 0, 1}}) {
+    const auto find_frame = [&](ChunkPosition chunk) {
+      return located.frames[located.get_frame_index(located.grid.get_stored_index(chunk),
+                                                    Layer::lower, /*panel_index=*/0)];
+    };
+    EXPECT_EQ(std::uint64_t{find_frame(position).offset},
+              find_frame({position.time - 1, position.lat, position.lon}).get_end_offset());
   }
 }
 

@@ -12,21 +12,21 @@ namespace nearcut {
 /// Not thread-safe.
 class StagedShard {
  public:
-  /// Writes are gathered into aligned ranges of this size, because the page cache then uses large
-  /// folios, which are two to three times faster to read. A shard that is larger than this holds
-  /// one buffer until it is sealed.
-  static constexpr std::size_t kBufferBytes = kDiskPieceBytes;
-
   StagedShard(StagedShard&&) noexcept;
   StagedShard& operator=(StagedShard&&) noexcept;
   ~StagedShard();
 
   [[nodiscard]] const ShardKey& get_key() const;
 
+  /// Large aligned writes make the page cache use large folios, which are faster to read.
   [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes);
 
   /// Returns write_at() as an output for a ShardWriter. It stays valid when this object moves.
   [[nodiscard]] ShardOutput get_output();
+
+  /// Returns a spool for a ShardWriter, in a second file that exists from the first write until
+  /// seal(). It stays valid when this object moves.
+  [[nodiscard]] ShardSpool get_spool();
 
   /// Ends writing: verifies every checksum and the key, and returns the
   /// descriptor that the file states. Idempotent. Returns ErrorCode::data_loss for a bad shard.

@@ -85,6 +85,7 @@ Result<Dataset> describe_synthetic_dataset(std::int64_t day_count, double resolu
       .lat = std::make_shared<Axis>(make_latitude_axis(make_symmetric_axis(lat_count, 90))),
       .lon = std::make_shared<Axis>(make_longitude_axis(make_symmetric_axis(2 * lat_count, 180)))};
   dataset.variables = describe_variables();
+  dataset.quality_variable_name = dataset.variables.back().name;
   dataset.attributes = {{"title", "Synthetic sea surface temperature"},
                         {"source", fmt::format("nearcut generate, seed {}", seed)}};
   // Smaller segments than those of an archive spread a short series over all nodes of a cluster.
@@ -106,11 +107,10 @@ Status write_synthetic_segment(const SyntheticField& field, ShardWriter& sst_wri
         intersect_regions(grid.get_chunk_region(grid.get_stored_position(index)), shard.region);
     generate_synthetic_cells(field, cells, reinterpret_cast<std::int16_t*>(sst.data()),
                              reinterpret_cast<std::int8_t*>(quality_level.data()));
-    const std::int64_t time_stride = cells.lat.size() * cells.lon.size();
+    const CellView quality = make_dense_view(quality_level.data(), cells);
     NEARCUT_RETURN_IF_ERROR(
-        sst_writer.add_cells(cells, {sst.data(), cells.lon.size(), time_stride}));
-    NEARCUT_RETURN_IF_ERROR(quality_level_writer.add_cells(
-        cells, {quality_level.data(), cells.lon.size(), time_stride}));
+        sst_writer.add_cells(cells, make_dense_view(sst.data(), cells), quality));
+    NEARCUT_RETURN_IF_ERROR(quality_level_writer.add_cells(cells, quality));
   }
   NEARCUT_RETURN_IF_ERROR(sst_writer.finish());
   NEARCUT_RETURN_IF_ERROR(quality_level_writer.finish());

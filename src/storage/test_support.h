@@ -92,17 +92,19 @@ inline std::string make_cells(const Dataset& dataset, std::size_t variable, cons
   return cells;
 }
 
-inline CellView make_dense_view(const std::string& cells, const Region& region) {
-  return {cells.data(), region.lon.size(), region.lat.size() * region.lon.size()};
-}
-
 inline std::string make_shard(const Dataset& dataset, const ShardDescriptor& descriptor,
                               const CellFunction& get_bits = get_pattern_bits) {
   std::string shard;
-  ShardWriter writer = get_value(ShardWriter::create(descriptor, make_memory_output(shard)));
+  const std::optional<LayerRule> rule =
+      choose_layer_rule(dataset, descriptor.key.variable_index, {});
+  ShardWriter writer =
+      get_value(ShardWriter::create(descriptor, make_memory_output(shard), /*spool=*/{}, rule));
+  const std::string quality =
+      rule ? make_cells(dataset, rule->quality_variable_index, descriptor.region, get_bits) : "";
   const std::string cells =
       make_cells(dataset, descriptor.key.variable_index, descriptor.region, get_bits);
-  get_value(writer.add_cells(descriptor.region, make_dense_view(cells, descriptor.region)));
+  get_value(writer.add_cells(descriptor.region, make_dense_view(cells.data(), descriptor.region),
+                             make_dense_view(quality.data(), descriptor.region)));
   get_value(writer.finish());
   return shard;
 }

@@ -52,7 +52,8 @@ struct ChunkVisit {
   std::span<const EncodedChunk> variables;
 };
 
-/// The bytes are valid only during the call.
+/// Cropped bytes are valid only during the call, and the others until the reader advances to
+/// another row of chunks.
 using ChunkVisitor = std::function<Status(const ChunkVisit&)>;
 
 }  // namespace nearcut

@@ -19,9 +19,11 @@ from harness.replicas import (
     get_node_states,
     get_replication,
     list_shards,
+    read_shards,
     wait_until_replicated,
     wait_until_stored_twice,
 )
+from harness.shard_files import get_data
 from harness.source_files import write_random_series
 from harness.testing.ingest import run_with_config
 
@@ -164,9 +166,8 @@ def test_daily_appends_are_compacted_with_bounded_write_amplification(tmp_path):
         # No version has expired, so every shard that was written still exists.
         live_generations = {extent["generation"] for extent in extents}
         for node in cluster.get_nodes("storage"):
-            sizes = {
-                path: Path(node["data_dir"], path).stat().st_size for path in list_shards(node)
-            }
+            # The padding and the parity of such small shards exceed their data.
+            sizes = {path: len(get_data(shard)) for path, shard in read_shards(node).items()}
             live_bytes = sum(sizes[path] for path in sizes if path.parts[2] in live_generations)
             assert sum(sizes.values()) <= 2.1 * live_bytes
 

@@ -51,14 +51,15 @@ def fail_ingest_and_add_nodes(directory, stored_day_count, day_count):
         mount_small_disks(directory / "cluster", 6) as root,
         start_cluster(settings=FREQUENT_COLLECTION, kept_directory=root) as cluster,
     ):
-        options = "--segment-shape", "1,80,200"
+        # With its parity, each shard takes 16 blocks.
+        options = "--segment-shape", "1,72,180"
         if stored_day_count:
-            path = write_days(directory / "old.nc", range(stored_day_count), 400)
+            path = write_days(directory / "old.nc", range(stored_day_count), 360)
             # The random UUID decides a node's share, which can reach into its disk's reserve.
             resize_disks(root, 20 * MEBIBYTE)
             cluster.run("ingest", "old", path, *options)
             resize_disks(root, 16 * MEBIBYTE)
-        path = write_days(directory / "new.nc", range(day_count), 400)
+        path = write_days(directory / "new.nc", range(day_count), 360)
         arguments = ["ingest", "new", path, *options]
         if cluster.run(*arguments, check=False).returncode == 0:
             raise RuntimeError("the ingest did not fill the disks")
@@ -104,15 +105,16 @@ def test_append_after_return_of_a_node(tmp_path):
             time.sleep(0.5)
             return "excluded" in get_node_states(cluster).values()
 
-        path = write_days(tmp_path / "archive.nc", range(980), 100)
-        cluster.run("ingest", "sst", path, "--segment-shape", "1,100,100")
+        # With its parity, each shard takes 10 blocks.
+        path = write_days(tmp_path / "archive.nc", range(980), 84)
+        cluster.run("ingest", "sst", path, "--segment-shape", "1,84,84")
         cluster.kill_node(cluster.get_nodes("storage")[-1])
         wait_until(has_excluded_node, "the killed node is excluded")
         wait_until_replicated(cluster)
         cluster.start()
         wait_until(lambda: not has_excluded_node(), "the node is readmitted")
         time.sleep(5)
-        path = write_days(tmp_path / "new.nc", range(980, 1020), 100)
+        path = write_days(tmp_path / "new.nc", range(980, 1020), 84)
 
         result = cluster.run("ingest", "sst", path, "--append", check=False)
 

@@ -56,11 +56,11 @@ def test_scrub_without_metadata_is_repeated():
 
 
 def test_scrub_of_an_excluded_node_covers_the_groups_that_it_gets_back():
-    # The low rates represent a large archive.
+    # The low rates represent a large archive. With its parity, each shard has 12 kB.
     settings = {
         "repair_delay_seconds": 3,
-        "scrub_bytes_per_second": 6000,
-        "repair_bytes_per_second": 300,
+        "scrub_bytes_per_second": 120_000,
+        "repair_bytes_per_second": 6000,
     }
     with start_cluster(4, 1, settings=settings) as cluster, contextlib.ExitStack() as cleanup:
         for index in range(8):
@@ -84,7 +84,7 @@ def test_scrub_of_an_excluded_node_covers_the_groups_that_it_gets_back():
 
 
 def test_scrub_during_a_disk_failure_is_repeated():
-    settings = {"scrub_bytes_per_second": 12_000}
+    settings = {"scrub_bytes_per_second": 240_000}
     with (
         create_disk_faults() as faults,
         start_cluster(3, 1, settings=settings, environment=faults.environment) as cluster,

@@ -46,6 +46,10 @@ def test_zarr_python_reads_every_data_type_with_edge_and_tail_shards(
     cluster, dataset_name, tmp_path
 ):
     expected = {f"values_{data_type}": make_values(data_type) for data_type in DATA_TYPES}
+    # The floats get two layers, and chunks of 120 x 200 cells two panels.
+    quality = np.random.default_rng(2).integers(0, 6, (11, 30, 10), np.int8)
+    quality[3], quality[6, :20] = 5, 0
+    expected["quality_level"] = quality.repeat(5, axis=1).repeat(25, axis=2)
     for days, options in (
         (np.arange(9), ["--segment-shape", "4,120,200"]),
         (np.arange(9, SHAPE[0]), ["--append"]),
@@ -68,7 +72,7 @@ def test_zarr_python_reads_every_data_type_with_edge_and_tail_shards(
                 stored, expected[array.attrs["variable"]][steps], strict=True
             )
             compared_step_count += len(stored)
-    assert compared_step_count == len(DATA_TYPES) * SHAPE[0]
+    assert compared_step_count == len(expected) * SHAPE[0]
 
 
 def test_zarr_codec_reads_format_1_like_the_standard_codecs(tmp_path):

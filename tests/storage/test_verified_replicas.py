@@ -1,5 +1,6 @@
 """`healthy` and `drained` mean two intact copies on the registered processes of two nodes."""
 
+import itertools
 import os
 import re
 import socket
@@ -23,6 +24,7 @@ from harness.replicas import (
     read_shards,
     wait_until_replicated,
 )
+from harness.shard_files import add_parity, get_data, list_frame_offsets
 from harness.source_files import write_source_file
 
 
@@ -247,17 +249,18 @@ def test_a_moved_shard_is_collected_after_a_verification_of_over_30_seconds(tmp_
 
 
 def replace_frame_with_unknown_codec(path):
-    """Overwrites the frame of a shard with one chunk, and updates all checksums."""
+    """Overwrites each frame of a shard, and updates all checksums and the parity."""
     contents = path.read_bytes()
-    header_bytes = int.from_bytes(contents[12:16], "little")
-
-    def compute_checksum(data):
-        return google_crc32c.value(data).to_bytes(4, "little")
-
-    assert compute_checksum(contents[header_bytes:-4]) == contents[-4:]
-    frame = b"\xff" * (len(contents) - header_bytes - 4)
-    header = contents[: header_bytes - 4].replace(contents[-4:], compute_checksum(frame))
-    path.write_bytes(header + compute_checksum(header) + frame + compute_checksum(frame))
+    assert add_parity(get_data(contents)) == contents
+    offsets = list_frame_offsets(contents)
+    data = contents[: offsets[0]]
+    header_checksum = int.from_bytes(data[-4:], "little")
+    for index, (begin, end) in enumerate(itertools.pairwise(offsets)):
+        if end > begin:
+            frame = b"\xff" * (end - begin - 4)
+            trailer = google_crc32c.value(frame) ^ (header_checksum + index) % 2**32
+            data += frame + trailer.to_bytes(4, "little")
+    path.write_bytes(add_parity(data))
 
 
 def test_a_scrub_reports_and_keeps_a_shard_of_an_unknown_codec():

@@ -13,6 +13,7 @@
 #include "client/ingest/source_scan.h"
 #include "grid/step_copying.h"
 #include "sources/series/step_selection.h"
+#include "storage/quality_layers.h"
 #include "storage/segment_layout.h"
 
 namespace nearcut {
@@ -224,6 +225,8 @@ class SourceIngest {
     NEARCUT_ASSIGN_OR_RETURN(dataset.layout,
                              choose_segment_layout(dataset.grid, dataset.variables,
                                                    options_.segment_shape, max_segment_bytes));
+    NEARCUT_ASSIGN_OR_RETURN(dataset.quality_variable_name,
+                             choose_quality_variable(dataset, options_.quality_variable));
     return {};
   }
 
@@ -232,6 +235,13 @@ class SourceIngest {
                              fetch_dataset_suffix(connection_, options_.dataset_name));
     if (!existing.grid.time->is_dimension) {
       return make_error(ErrorCode::invalid_argument, "dataset '{}' has no time axis to append to",
+                        existing.name);
+    }
+    if (const std::string name =
+            existing.quality_variable_name.empty() ? "none" : existing.quality_variable_name;
+        options_.quality_variable.value_or(name) != name) {
+      return make_error(ErrorCode::invalid_argument,
+                        "an append cannot change the quality variable '{}' of dataset '{}'", name,
                         existing.name);
     }
     if (options_.segment_shape) {

@@ -37,6 +37,8 @@ struct IngestOptions {
   IngestMode mode = IngestMode::create;
   SeriesOptions series_options;
   std::optional<BlockShape> segment_shape;
+  /// The argument of choose_quality_variable().
+  std::optional<std::string> quality_variable;
   std::size_t memory_bytes = kGibibyte;
   /// The most threads that read at once. The default is one per processor.
   std::optional<std::int64_t> max_reader_count;

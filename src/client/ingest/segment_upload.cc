@@ -38,15 +38,41 @@ class SegmentUpload {
         report_progress_(report_progress),
         staging_pool_(plan.staging_bytes, choose_page_bytes(dataset_, dataset_.extents.back().time),
                       get_spill_directory()),
-        workers_(series, plan, std::bind_front(&SegmentUpload::stage_cells, this)) {}
+        workers_(series, plan, std::bind_front(&SegmentUpload::stage_cells, this)) {
+    for (std::size_t index = 0; index < dataset_.variables.size(); ++index) {
+      layer_rules_.push_back(choose_layer_rule(dataset_, index, dataset_.extents.back()));
+    }
+  }
 
   Result<std::uint64_t> upload_selection(const ChunkSelection& selection) {
     NEARCUT_RETURN_IF_ERROR(workers_.process_chunks(selection));
+    if (!assemblers_.empty() && !quality_shards_.empty()) {
+      return make_error(ErrorCode::internal, "{} shards lack cells or their quality variable",
+                        assemblers_.size());
+    }
     return staging_pool_.get_spill_file_bytes();
   }
 
  private:
   using ShardId = std::pair<std::size_t, SegmentPosition>;
+
+  struct CompressedShard {
+    explicit CompressedShard(SpillPool& pool) : bytes(pool) {}
+    [[nodiscard]] ShardInput get_input() const {
+      return {size, std::bind_front(&SpillBuffer::read_at, &bytes)};
+    }
+
+    SpillBuffer bytes;
+    std::uint64_t size = 0;
+  };
+
+  /// The quality shard of a segment, which is kept until all its layered shards have started.
+  struct QualityShard {
+    /// Null until it is compressed.
+    std::shared_ptr<const CompressedShard> shard;
+    std::vector<ShardId> waiting_ids;
+    std::int64_t started_count = 0;
+  };
 
   ShardDescriptor get_descriptor(const ShardId& id) const {
     return describe_shard(dataset_, id.first, id.second, dataset_.extents.back());
@@ -66,22 +92,66 @@ class SegmentUpload {
                      ByteSpan values) {
     const ShardId id(task.variable_index, position);
     NEARCUT_ASSIGN_OR_RETURN(const bool is_complete, get_assembler(id).add_cells(region, values));
-    if (is_complete) {
-      workers_.post_job([this, id] { return finish_shard(id); });
+    if (is_complete && layer_rules_[id.first]) {
+      const std::lock_guard lock(mutex_);
+      quality_shards_[position].waiting_ids.push_back(id);
+      start_layered_shards(position);
+    } else if (is_complete) {
+      workers_.post_job([this, id] { return finish_shard(id, /*quality=*/nullptr); });
     }
     return {};
   }
 
+  [[nodiscard]] std::int64_t count_layered_variables() const {
+    return std::ranges::count_if(layer_rules_, &std::optional<LayerRule>::has_value);
+  }
+
+  /// Requires `mutex_`.
+  void start_layered_shards(const SegmentPosition& position) {
+    QualityShard& quality = quality_shards_[position];
+    if (!quality.shard) {
+      return;
+    }
+    for (const ShardId& id : std::exchange(quality.waiting_ids, {})) {
+      workers_.post_job(
+          [this, id, shard = quality.shard] { return finish_shard(id, shard.get()); });
+      ++quality.started_count;
+    }
+    if (quality.started_count == count_layered_variables()) {
+      quality_shards_.erase(position);
+    }
+  }
+
   /// Compresses into the staging pool, which keeps a shard of any size within the memory limit.
-  Status finish_shard(const ShardId& id) {
-    const ShardDescriptor descriptor = get_descriptor(id);
-    SpillBuffer shard(staging_pool_);
+  Status compress_shard(const ShardId& id, const CompressedShard* quality, CompressedShard& shard) {
+    std::optional<ShardCellReader> quality_reader;
+    if (quality != nullptr) {
+      NEARCUT_ASSIGN_OR_RETURN(quality_reader, ShardCellReader::open(quality->get_input()));
+    }
+    SpillBuffer spool(staging_pool_);
     NEARCUT_ASSIGN_OR_RETURN(
         ShardWriter writer,
-        ShardWriter::create(descriptor, std::bind_front(&SpillBuffer::write_at, &shard)));
-    NEARCUT_RETURN_IF_ERROR(get_assembler(id).move_cells(writer));
-    NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t shard_bytes, writer.finish());
-    NEARCUT_RETURN_IF_ERROR(send_shard(id.second, shard, shard_bytes));
+        ShardWriter::create(get_descriptor(id),
+                            std::bind_front(&SpillBuffer::write_at, &shard.bytes),
+                            {std::bind_front(&SpillBuffer::write_at, &spool),
+                             std::bind_front(&SpillBuffer::read_at, &spool)},
+                            layer_rules_[id.first]));
+    NEARCUT_RETURN_IF_ERROR(
+        get_assembler(id).move_cells(writer, quality_reader ? &*quality_reader : nullptr));
+    NEARCUT_ASSIGN_OR_RETURN(shard.size, writer.finish());
+    return {};
+  }
+
+  Status finish_shard(const ShardId& id, const CompressedShard* quality) {
+    const auto shard = std::make_shared<CompressedShard>(staging_pool_);
+    NEARCUT_RETURN_IF_ERROR(compress_shard(id, quality, *shard));
+    if (id.first == find_quality_variable(dataset_) && count_layered_variables() > 0) {
+      const std::lock_guard lock(mutex_);
+      quality_shards_[id.second].shard = shard;
+      start_layered_shards(id.second);
+    }
+    NEARCUT_RETURN_IF_ERROR(send_shard(id.second, *shard));
+    const ShardDescriptor descriptor = get_descriptor(id);
     const std::lock_guard lock(mutex_);
     assemblers_.erase(id);
     report_progress_(descriptor.region.get_cell_count() * get_element_bytes(descriptor.type));
@@ -89,13 +159,11 @@ class SegmentUpload {
   }
 
   /// A shard larger than kMaxUploadBytes is sent alone.
-  Status send_shard(const SegmentPosition& position, const SpillBuffer& shard,
-                    std::size_t shard_bytes) {
+  Status send_shard(const SegmentPosition& position, const CompressedShard& shard) {
     NEARCUT_ASSIGN_OR_RETURN(
         const Reservation reservation,
-        upload_budget_.reserve_bytes(std::min(shard_bytes, kMaxUploadBytes), kUploadTimeout));
-    return session_.upload_shard(position,
-                                 {shard_bytes, std::bind_front(&SpillBuffer::read_at, &shard)});
+        upload_budget_.reserve_bytes(std::min(shard.size, kMaxUploadBytes), kUploadTimeout));
+    return session_.upload_shard(position, shard.get_input());
   }
 
   IngestSession& session_;
@@ -105,6 +173,9 @@ class SegmentUpload {
   MemoryBudget upload_budget_{"upload", kMaxUploadBytes};
   std::mutex mutex_;
   std::map<ShardId, ShardAssembler> assemblers_;
+  /// One per variable.
+  std::vector<std::optional<LayerRule>> layer_rules_;
+  std::map<SegmentPosition, QualityShard> quality_shards_;
   ChunkWorkers workers_;
 };
 

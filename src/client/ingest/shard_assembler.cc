@@ -70,13 +70,18 @@ Status ShardAssembler::spill_pieces() {
   return {};
 }
 
-Status ShardAssembler::move_cells(ShardWriter& writer) {
+Status ShardAssembler::move_cells(ShardWriter& writer, const ShardCellReader* quality) {
   Block slab_values;
+  Block slab_quality;
   for (const Region& slab : list_stored_slabs(region_, writer.get_descriptor().chunk_shape)) {
     reserve_block_bytes(slab_values, slab.get_cell_count() * element_bytes_);
     NEARCUT_RETURN_IF_ERROR(copy_slab(slab, slab_values.data()));
-    NEARCUT_RETURN_IF_ERROR(writer.add_cells(
-        slab, {slab_values.data(), slab.lon.size(), slab.lat.size() * slab.lon.size()}));
+    if (quality != nullptr) {
+      NEARCUT_RETURN_IF_ERROR(quality->read_cells(
+          slab, reserve_block_bytes(slab_quality, slab.get_cell_count()).data()));
+    }
+    NEARCUT_RETURN_IF_ERROR(writer.add_cells(slab, make_dense_view(slab_values.data(), slab),
+                                             make_dense_view(slab_quality.data(), slab)));
   }
   values_.clear();
   spilled_pieces_.clear();
@@ -106,19 +111,36 @@ Status ShardAssembler::copy_slab(const Region& slab, std::byte* slab_values) {
 
 Status ShardAssembler::copy_piece(const Piece& piece, const Region& slab, std::byte* slab_values) {
   const auto [time, level_index, lat, lon] = intersect_regions(piece.region, slab);
-  const std::int64_t first_index = get_cell_index(piece.region, time.begin, lat.begin, lon.begin);
-  const std::int64_t end_index = get_cell_index(piece.region, time.end - 1, lat.end - 1, lon.end);
-  const MutableByteSpan source =
-      reserve_block_bytes(read_buffer_, (end_index - first_index) * element_bytes_);
-  NEARCUT_RETURN_IF_ERROR(
-      values_.read_at((piece.first_index + first_index) * element_bytes_, source));
   for (std::int64_t step = time.begin; step < time.end; ++step) {
-    for (std::int64_t row = lat.begin; row < lat.end; ++row) {
-      std::memcpy(slab_values + get_cell_index(slab, step, row, lon.begin) * element_bytes_,
-                  &source[(get_cell_index(piece.region, step, row, lon.begin) - first_index) *
-                          element_bytes_],
-                  lon.size() * element_bytes_);
+    NEARCUT_RETURN_IF_ERROR(
+        copy_rows((piece.first_index + get_cell_index(piece.region, step, lat.begin, lon.begin)) *
+                      element_bytes_,
+                  lon.size() * element_bytes_, piece.region.lon.size() * element_bytes_, lat.size(),
+                  slab_values + get_cell_index(slab, step, lat.begin, lon.begin) * element_bytes_,
+                  slab.lon.size() * element_bytes_));
+  }
+  return {};
+}
+
+Status ShardAssembler::copy_rows(std::uint64_t offset, std::size_t row_bytes,
+                                 std::size_t row_stride_bytes, std::int64_t row_count,
+                                 std::byte* destination, std::size_t destination_stride_bytes) {
+  ByteSpan source;
+  for (; row_count > 0; --row_count) {
+    if (source.size() < row_bytes) {
+      source = values_.find_page_bytes(offset);
     }
+    if (source.size() < row_bytes) {
+      // The row crosses a page, or it is spilled, and then one read call takes all remaining rows.
+      const MutableByteSpan buffer = reserve_block_bytes(
+          read_buffer_, (source.empty() ? row_count - 1 : 0) * row_stride_bytes + row_bytes);
+      NEARCUT_RETURN_IF_ERROR(values_.read_at(offset, buffer));
+      source = buffer;
+    }
+    std::memcpy(destination, source.data(), row_bytes);
+    source = source.subspan(std::min(source.size(), row_stride_bytes));
+    offset += row_stride_bytes;
+    destination += destination_stride_bytes;
   }
   return {};
 }

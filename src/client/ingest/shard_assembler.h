@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/ingest/spill_buffer.h"
+#include "storage/shard_chunks.h"
 #include "storage/shard_writer.h"
 
 namespace nearcut {
@@ -22,8 +23,9 @@ class ShardAssembler {
   /// the call that completes the shard. Thread-safe.
   [[nodiscard]] Result<bool> add_cells(const Region& region, ByteSpan values);
 
-  /// Moves all cells of the complete shard to `writer`.
-  [[nodiscard]] Status move_cells(ShardWriter& writer);
+  /// Moves all cells of the complete shard to `writer`. If that has a layer rule, `quality` reads
+  /// the shard that it names.
+  [[nodiscard]] Status move_cells(ShardWriter& writer, const ShardCellReader* quality = nullptr);
 
  private:
   struct Piece {
@@ -37,6 +39,10 @@ class ShardAssembler {
   [[nodiscard]] Status copy_slab(const Region& slab, std::byte* slab_values);
   /// Copies the cells of `piece` that lie in `slab` to `slab_values`.
   [[nodiscard]] Status copy_piece(const Piece& piece, const Region& slab, std::byte* slab_values);
+  /// Copies `row_count` rows of `values_`, which start `row_stride_bytes` apart, to `destination`.
+  [[nodiscard]] Status copy_rows(std::uint64_t offset, std::size_t row_bytes,
+                                 std::size_t row_stride_bytes, std::int64_t row_count,
+                                 std::byte* destination, std::size_t destination_stride_bytes);
 
   const Region region_;
   const std::size_t element_bytes_;

@@ -102,6 +102,14 @@ Status SpillBuffer::read_at(std::uint64_t offset, MutableByteSpan destination) c
   return {};
 }
 
+ByteSpan SpillBuffer::find_page_bytes(std::uint64_t offset) const {
+  const std::size_t page_bytes = pool_.page_bytes_;
+  const std::uint64_t address = page_addresses_[offset / page_bytes];
+  return address < pool_.memory_.size()
+             ? pool_.memory_.get_bytes().subspan(address, page_bytes).subspan(offset % page_bytes)
+             : ByteSpan();
+}
+
 void SpillBuffer::clear() {
   for (const std::uint64_t address : std::exchange(page_addresses_, {})) {
     pool_.release_page(address);

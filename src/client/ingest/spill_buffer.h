@@ -42,7 +42,8 @@ class SpillPool {
   std::vector<std::uint64_t> free_file_pages_;
 };
 
-/// A growable byte array in the pages of a SpillPool, which must outlive it. Not thread-safe.
+/// A growable byte array in the pages of a SpillPool, which must outlive it. Only its const
+/// methods are thread-safe.
 class SpillBuffer {
  public:
   explicit SpillBuffer(SpillPool& pool) : pool_(pool) {}
@@ -53,6 +54,8 @@ class SpillBuffer {
   [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes);
   /// Requires the bytes to have been written.
   [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination) const;
+  /// Returns the written bytes from `offset` to the end of their page, or none if that is spilled.
+  [[nodiscard]] ByteSpan find_page_bytes(std::uint64_t offset) const;
   void clear();
 
  private:

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <numeric>
 #include <tuple>
 
 namespace nearcut {
@@ -137,13 +138,18 @@ class ChunkTraversal {
         consume_task_(consume_task) {}
 
   Status visit_all_chunks() {
+    // The shards of the other variables need their quality before they can be compressed.
+    std::vector<std::size_t> variable_indices(dataset_.variables.size());
+    std::iota(variable_indices.begin(), variable_indices.end(), 0);
+    std::ranges::stable_partition(variable_indices, [this](std::size_t index) {
+      return dataset_.variables[index].name == dataset_.quality_variable_name;
+    });
     const std::int64_t depth = dataset_.layout.segment_shape.time;
     for (std::int64_t segment_time = selection_.time.begin / depth;
          segment_time * depth < selection_.time.end; ++segment_time) {
       const IndexRange steps =
           intersect_ranges({segment_time * depth, (segment_time + 1) * depth}, selection_.time);
-      for (std::size_t variable_index = 0; variable_index < dataset_.variables.size();
-           ++variable_index) {
+      for (const std::size_t variable_index : variable_indices) {
         for (const std::vector<std::int32_t>& file_group : group_files(variable_index, steps)) {
           NEARCUT_RETURN_IF_ERROR(visit_file_group(file_group, variable_index, segment_time));
         }

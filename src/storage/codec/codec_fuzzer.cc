@@ -8,6 +8,7 @@
 #include "base/simd_target.h"
 #include "storage/binary_encoding.h"
 #include "storage/codec/chunk_codec.h"
+#include "storage/codec/chunk_frames.h"
 #include "storage/codec/strip_selection.h"
 
 namespace nearcut {
@@ -53,31 +54,55 @@ IndexRange choose_range(std::uint16_t choice, std::int64_t size) {
 void decode_any_window(ByteSpan bytes, std::uint32_t choice) {
   const Bytes padded = pad_bytes(bytes);
   const ByteSpan frame(padded.data(), bytes.size());
-  const auto header = strips::read_header(frame);
-  if (!header) {
+  const auto frames = parse_chunk_frames(frame);
+  if (!frames) {
     return;
   }
-  const strips::Window window{choose_range(choice, header->last_row + 1),
-                              choose_range(choice >> 16, header->last_column + 1)};
-  Bytes cells(window.rows.size() * window.columns.size() * header->element_bytes);
-  std::vector<strips::Word> bitmap(strips::get_bitmap_bytes(header->get_word_count()) /
+  const IndexRange columns = frames->get_columns();
+  const strips::Window window{
+      choose_range(choice, static_cast<std::int64_t>(frames->row_count)),
+      shift_range(choose_range(choice >> 16, columns.size()), columns.begin)};
+  Bytes cells(window.rows.size() * window.columns.size() * frames->element_bytes);
+  const std::size_t strip_count = divide_rounding_up(frames->column_count, strips::kStripWidth);
+  std::vector<strips::Word> bitmap(strips::get_bitmap_bytes(strip_count * frames->row_count) /
                                    sizeof(strips::Word));
-  std::ignore =
-      strips::decode_window(frame, window, cells.data(), window.columns.size(), bitmap.data());
-  std::ignore = strips::read_value_summary(frame);
-  if (header->kind == strips::FrameKind::levels) {
-    std::ignore = strips::select_levels(frame, window, choice, bitmap.data());
+  std::ignore = decode_frames(*frames, window, cells.data(), window.columns.size(), bitmap.data());
+  std::ignore = summarize_frames(*frames, DataType::uint8);
+  if (has_only_levels(*frames)) {
+    std::ignore = select_frame_levels(*frames, window, choice, bitmap.data());
+  }
+  if (const ByteSpan upper = frames->panels.front().upper; !upper.empty()) {
+    std::ignore = strips::write_membership_frame(upper, 1, 0, Bytes(upper.size()).data());
   }
   const std::int64_t first_bit = choice % 131;
   const std::int64_t row_word_count = (first_bit + window.columns.size() + 63) / 64;
   std::vector<std::uint64_t> rows(window.rows.size() * row_word_count);
-  strips::copy_window_bits({bitmap.data(), header->get_row_count()}, window,
+  strips::copy_window_bits({bitmap.data(), frames->row_count}, window,
                            {rows.data(), row_word_count, first_bit});
 }
 
 void fuzz_strip_frame(BinaryDecoder input) {
   const auto choice = input.read_number<std::uint32_t>();
   decode_any_window(input.read_bytes(input.get_remaining_bytes()), choice);
+}
+
+/// Returns the size of the joined frames of a chunk of one panel with two layers.
+std::size_t encode_layers(const PanelInput& input, std::byte* destination) {
+  const std::size_t element_bytes = get_element_bytes(input.type);
+  const auto width = static_cast<std::int64_t>(input.row_length);
+  Bytes frames(get_max_layered_bytes(input.values.size()) + kCodecPaddingBytes);
+  const EncodedPanel panel = encode_panel(input, frames.data());
+  ChunkFramesWriter writer({element_bytes,
+                            input.values.size() / element_bytes / input.row_length,
+                            input.row_length,
+                            input.background,
+                            /*panel_count=*/1,
+                            {Panel{{0, width}}}},
+                           destination);
+  std::copy_n(frames.data(), panel.lower_bytes + panel.upper_bytes, writer.get_frame_address());
+  writer.add_frame(panel.lower_bytes);
+  writer.add_frame(panel.upper_bytes);
+  return writer.get_bytes().size();
 }
 
 /// Encodes a repeated pattern, so that short inputs reach the largest chunks.
@@ -94,9 +119,19 @@ void fuzz_round_trip(BinaryDecoder input) {
   for (std::size_t index = 0; index < values.size() && !pattern.empty(); ++index) {
     values[index] = pattern[index % pattern.size()];
   }
-  Bytes frame(get_max_frame_bytes(values.size()) + kCodecPaddingBytes);
+  Bytes frame(ChunkFramesWriter::kMaxHeaderBytes + get_max_layered_bytes(values.size()) +
+              kCodecPaddingBytes);
   Bytes storage(values.size() + kCodecPaddingBytes);
-  const ByteSpan encoded(frame.data(), encode_chunk(values, type, row_length, frame.data()));
+  // The first bytes of the values serve as their qualities.
+  const Bytes quality = pad_bytes(values);
+  const QualityRange range{static_cast<std::uint8_t>(choice >> 8),
+                           static_cast<std::uint8_t>(choice >> 24)};
+  const ByteSpan encoded(
+      frame.data(), choice % 2 == 0 && element_bytes > 1 && row_length >= kMinLayeredRowLength
+                        ? encode_layers({values, type, row_length, choose_background(values, type),
+                                         quality.data(), range},
+                                        frame.data())
+                        : encode_chunk(values, type, row_length, frame.data()));
   if (!decode_chunk(encoded, element_bytes, {storage.data(), values.size()}) ||
       !std::equal(values.begin(), values.end(), storage.begin())) {
     std::abort();
