@@ -57,9 +57,14 @@ std::int64_t estimate_task_count(const PlannedJob& job) {
   const std::int64_t sample_count = std::min(segment_count, kMaxSampleCount);
   std::int64_t task_count = 0;
   for (std::int64_t index = 0; index < sample_count; ++index) {
-    task_count += job.get_task_count(index * segment_count / sample_count);
+    const std::int64_t segment_id = index * segment_count / sample_count;
+    // An edge task runs only if its partial is lost. A sample may have only one kind of segment.
+    const bool is_paired = job.get_plan().has_edge_partials && sample_count < segment_count;
+    for (const std::int64_t id : {segment_id, (segment_id + (is_paired ? 1 : 0)) % segment_count}) {
+      task_count += job.get_task_count(id) - std::ssize(job.list_edge_tasks(id));
+    }
   }
-  return task_count * segment_count / sample_count;
+  return task_count * segment_count / (2 * sample_count);
 }
 
 /// Counts only the storage nodes that hold the input of a sample of the tasks.

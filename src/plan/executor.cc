@@ -457,10 +457,13 @@ std::size_t get_work_memory_bytes(const QueryPlan& plan, const Work& work) {
   const std::size_t input_bytes =
       get_input_memory_bytes(plan, work, get_input_pipeline(plan, work, pipeline));
   const std::size_t output_bytes = get_output_memory_bytes(plan, work);
-  // A partial is allocated after the source is freed.
+  // A partial, and the frames of a merge stage, are allocated after the source is freed.
+  const bool writes_after_input =
+      work.output == WorkOutput::partial ||
+      (work.output == WorkOutput::result && work.input == WorkInput::segments &&
+       plan.merge_stage_index == plan.stages.size() - 1);
   return sizeof(Pipeline) + filter_bytes + get_edge_memory_bytes(plan, work, pipeline) +
-         (work.output == WorkOutput::partial ? std::max(input_bytes, output_bytes)
-                                             : input_bytes + output_bytes);
+         (writes_after_input ? std::max(input_bytes, output_bytes) : input_bytes + output_bytes);
 }
 
 Result<WorkStatistics> run_work(const QueryPlan& plan, const Work& work,

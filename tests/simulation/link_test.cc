@@ -181,5 +181,31 @@ TEST(LinkTest, SmallResultDoesNotWaitForItsUsersTurn) {
   }
 }
 
+TEST(LinkTest, PartitionsOfOneJobFillTheLinksOfTheirGateways) {
+  constexpr int kGatewayCount = 4;
+  constexpr double kBytesPerSecond = 6e7;
+  World world({.storage_node_count = 100,
+               .compute_node_count = kGatewayCount,
+               .storage_thread_count = 1,
+               .disk_bytes_per_second = 2e9,
+               .node_link_bytes_per_second = kBytesPerSecond},
+              kSeed);
+  const JobShape partition{.segment_count = 1200,
+                           .task_input_bytes = 270'000'000,
+                           .stages = {{0.19, 0.15}},
+                           .partial_bytes = 0,
+                           .result_frame_bytes = 250'000,
+                           .cut_index = 1};
+  for (int index = 0; index < kGatewayCount; ++index) {
+    world.add_client(partition);
+  }
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_LT(to_seconds(world.events.get_time()),
+            1.1 * partition.get_result_bytes() / kBytesPerSecond);
+}
+
 }  // namespace
 }  // namespace nearcut::simulation

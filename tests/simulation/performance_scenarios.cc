@@ -7,6 +7,7 @@
 #include "simulation/archive_scenario.h"
 #include "simulation/fault_scenario.h"
 #include "simulation/full_size_scenario.h"
+#include "simulation/period_scenario.h"
 #include "simulation/tail_scenarios.h"
 #include "simulation/tuning.h"
 #include "storage/synthetic_dataset.h"
@@ -399,6 +400,7 @@ const std::map<std::string, PerformanceScenario>& get_performance_scenarios() {
       {"faults", run_faults},
       {"full-load", run_full_load},
       {"long-scan", run_long_scan},
+      {"period-means", measure_period_means},
       {"placement", run_placement},
       {"reducing-link", run_reducing_link},
       {"scale-out", run_scale_out},

@@ -480,16 +480,20 @@ void Dispatcher::dispatch_siblings(TaskId task_id, const Route& route) {
   const bool is_near_end =
       has_all_tasks_ &&
       waiting_count_ < (kMaxSiblingCount - 1) * std::ssize(job_.request.storage_node_ids);
-  for (std::int64_t distance = 1; distance < (is_near_end ? 2 : kMaxSiblingCount); ++distance) {
-    const TaskId sibling_id{task_id.segment_id, task_id.task_index ^ distance};
-    if (!route.node->waiting_tasks.contains(sibling_id)) {
+  const MergeTree tree = job.build_merge_tree(task_id.segment_id);
+  for (Subtree subtree = make_leaf(task_id); subtree.get_task_count() < tree.get_task_count();) {
+    const Subtree sibling = get_sibling(subtree, tree);
+    subtree = get_parent(subtree, tree);
+    if (subtree.get_task_count() > (is_near_end ? 2 : kMaxSiblingCount)) {
       return;
     }
-    Task& sibling = tasks_.at(sibling_id);
-    if (!owner_.request_link(sibling_id, route, sibling.input_bytes)) {
-      return;
+    for (TaskId id = sibling.get_first_task(); id.task_index < sibling.end; ++id.task_index) {
+      if (!route.node->waiting_tasks.contains(id) ||
+          !owner_.request_link(id, route, tasks_.at(id).input_bytes)) {
+        return;
+      }
+      start_execution(tasks_.at(id), route);
     }
-    start_execution(sibling, route);
   }
 }
 

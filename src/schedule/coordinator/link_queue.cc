@@ -89,6 +89,13 @@ void LinkQueue::write_relayed_tags(const std::string& node_id, wire::Envelope& p
   if (ping == relayed_tags_.end()) {
     return;
   }
+  // The partitions of one user's job do not compete, and a window would only slow them down.
+  const std::vector<std::uint32_t>& users = ping->second.user_hashes;
+  if (users.size() == 1 && std::ranges::all_of(relayed_tags_, [&](const auto& entry) {
+        return entry.second.user_hashes == users;
+      })) {
+    return;
+  }
   for (const auto& [gateway_id, tags] : relayed_tags_) {
     if (gateway_id == node_id) {
       continue;

@@ -220,7 +220,8 @@ void SegmentTable::handle_tick() {
     return;
   }
   for (auto& [segment_id, segment] : segments_) {
-    if (!segment.held_partials.empty() && !segment.is_delivered) {
+    // The producers keep the partials of an edge segment until it is closed.
+    if (!segment.held_partials.empty() && !segment.is_delivered && !segment.is_edge) {
       start_checkpoints(segment);
     }
   }
