@@ -38,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--days", type=int, default=4096)
     parser.add_argument("--resolution", type=float, default=0.15)
+    parser.add_argument("--groupings", nargs="+", choices=GROUPINGS, default=list(GROUPINGS))
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--hard-disks", action="store_true")
     parser.add_argument("--baseline", type=Path, help="the nearcut binary to compare with")
@@ -116,8 +117,8 @@ def main() -> None:
                 disks.set_limits(DISK_BYTES_PER_SECOND, DISK_REQUESTS_PER_SECOND)
             systems[prefix] = cluster, disks
         for grid_name, ratio in RATIOS.items():
-            for grouping_name, grouping in GROUPINGS.items():
-                query = make_query(arguments, ratio, grouping)
+            for grouping_name in arguments.groupings:
+                query = make_query(arguments, ratio, GROUPINGS[grouping_name])
                 for repeat_index in range(arguments.repeats):
                     for prefix, (cluster, disks) in systems.items():
                         run = run_query(cluster, query, disks)
