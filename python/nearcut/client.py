@@ -1,6 +1,7 @@
 """The entry points: a cluster, its datasets and its jobs."""
 
 import os
+import time
 from collections.abc import Mapping, Sequence
 from typing import Any, Self
 from urllib.parse import quote, urlencode
@@ -17,6 +18,8 @@ from nearcut.query_values import (
     is_whole_axis,
     omit_absent_values,
 )
+
+_REWRITE_POLL_SECONDS = 0.5
 
 
 class Dataset:
@@ -75,6 +78,24 @@ class Dataset:
         body = {"time": convert_bounds("time", time)}
         path = f"{self._path}/remove-steps?renew_token=true"
         return self._connection.write_dataset("POST", path, body)
+
+    def rewrite(self, *, wait: bool = False) -> JsonObject:
+        """Converts the stored files of all versions to the current format, in the background.
+
+        Returns the `state` and the `rewritten_shard_count`. With `wait`, the state is `finished`,
+        or `stopped` after `stop_rewrite`.
+        """
+        method = "POST"
+        while True:
+            status = dict(self._connection.request_json(method, f"{self._path}/rewrite"))
+            if not wait or status["state"] in ("finished", "stopped"):
+                return status
+            method = "POST" if status["state"] == "incomplete" else "GET"
+            time.sleep(_REWRITE_POLL_SECONDS)
+
+    def stop_rewrite(self) -> JsonObject:
+        """Stops `rewrite`. The converted files stay so."""
+        return dict(self._connection.request_json("DELETE", f"{self._path}/rewrite"))
 
     def __repr__(self) -> str:
         return f"nearcut.Dataset({self.name!r}, version={self.version})"

@@ -6,6 +6,7 @@
 #include "cli/discard_confirmation.h"
 #include "cli/output.h"
 #include "cli/query_arguments.h"
+#include "cli/rewrite_command.h"
 #include "client/catalog_write.h"
 #include "client/ingest/ingest_session.h"
 #include "client/ingest/step_removal.h"
@@ -361,6 +362,7 @@ Command make_dataset_command() {
            .examples = {"nearcut dataset abort sst"},
            .parameters = {dataset},
            .run = abort_ingests},
+          make_rewrite_command(dataset),
           {.name = "restrict",
            .summary = "Allow only the named users and administrators to use a dataset",
            .examples = {"nearcut dataset restrict sst alice bob"},

@@ -24,6 +24,10 @@ struct ReplicationDependencies {
 /// /v1/replication: describes the state of the replicas, and drains and removes nodes.
 void add_replication_routes(HttpServer& server, const ReplicationDependencies& node);
 
+/// /v1/datasets/{dataset}/rewrite: controls the ShardUpgrader of each storage node.
+/// add_replication_routes() calls it.
+void add_rewrite_routes(HttpServer& server, const ReplicationDependencies& node);
+
 /// Sets the member "replication" of `cluster` to the body of GET /v1/replication.
 void add_replication_status(const ReplicationDependencies& node, Json& cluster);
 

@@ -244,6 +244,7 @@ void add_replication_status(const ReplicationDependencies& node, Json& cluster) 
 }
 
 void add_replication_routes(HttpServer& server, const ReplicationDependencies& node) {
+  add_rewrite_routes(server, node);
   server.add_route("GET", "/v1/replication", Role::read, std::bind_front(show_replication, node));
   server.add_route("PUT", "/v1/replication/draining/{node}", Role::admin,
                    std::bind_front(start_draining, node));

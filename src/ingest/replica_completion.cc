@@ -103,15 +103,9 @@ class ReplicaCompletion {
   Status rewrite_shard(const ShardRewriter& rewriter, const TimeExtent& extent,
                        const ShardDescriptor& target, ShardBatch& batch) {
     NEARCUT_RETURN_IF_ERROR(copier_.check_running());
-    const std::size_t memory_bytes = rewriter.get_memory_bytes(extent, target);
-    const std::size_t pool_bytes = std::min(memory_bytes, node_.memory.get_limit_bytes());
-    NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
-                             node_.memory.reserve_bytes(pool_bytes, kIngestMemoryTimeout));
     NEARCUT_ASSIGN_OR_RETURN(
-        const Reservation overflow_reservation,
-        memory_bytes > pool_bytes
-            ? node_.overflow_memory.reserve_bytes(memory_bytes - pool_bytes, kIngestMemoryTimeout)
-            : Reservation());
+        const auto reservations,
+        reserve_rewrite_memory(node_, rewriter.get_memory_bytes(extent, target)));
     NEARCUT_ASSIGN_OR_RETURN(StagedShard staged,
                              store_.stage_shard(target.key, get_max_shard_bytes(target)));
     NEARCUT_ASSIGN_OR_RETURN(

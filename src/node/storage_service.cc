@@ -8,6 +8,7 @@
 #include "ingest/segment_synthesis.h"
 #include "ingest/upload_handlers.h"
 #include "replica/data_messages.h"
+#include "service/blocking_handler.h"
 
 namespace nearcut {
 namespace {
@@ -66,6 +67,8 @@ StorageService::StorageService(NodeContext& node, DataCatalog& catalog, BlobServ
           });
     });
   });
+  set_blocking_handler(node.rpc, kRewriteShards, listing_pool_,
+                       std::bind_front(&ShardUpgrader::serve_request, &upgrader_));
   blobs.set_bad_blob_handler(std::bind_front(&ReplicaMaintainer::report_bad_blob, &maintainer_));
   add_metrics();
 }
@@ -73,6 +76,7 @@ StorageService::StorageService(NodeContext& node, DataCatalog& catalog, BlobServ
 Status StorageService::start() {
   repairer_.start();
   scrubber_.start();
+  upgrader_.start();
   maintainer_.start();
   auditor_.start();
   controller_.start();
@@ -86,6 +90,7 @@ void StorageService::stop() {
   controller_.stop();
   auditor_.stop();
   maintainer_.stop();
+  upgrader_.stop();
   scrubber_.stop();
   repairer_.stop();
 }

@@ -9,6 +9,7 @@
 #include "replica/replica_auditor.h"
 #include "replica/replica_maintainer.h"
 #include "replica/scrubber.h"
+#include "replica/shard_upgrader.h"
 #include "replica/version_resolver.h"
 #include "service/context.h"
 
@@ -63,6 +64,7 @@ class StorageService final : public Service {
                           }};
   Scrubber scrubber_{{node_.config, catalog_, load_version_, blobs_, *store_, repairer_,
                       [this] { maintainer_.request_full_check(); }}};
+  ShardUpgrader upgrader_{{copying_, load_version_, repair_meter_.bytes, repairer_}};
   const ReplicaMaintainer::UploadCopier copy_uploads_ =
       std::bind_front(copy_missed_uploads, copying_, std::ref(blobs_), std::ref(resolver_),
                       std::ref(repair_meter_));

@@ -23,6 +23,8 @@ inline constexpr MessageType kListSegments{Channel::data, 7};
 /// CommitJobRequest, CommitJobResponse.
 inline constexpr MessageType kRunCommitJob{Channel::data, 8};
 inline constexpr MessageType kRunSynthesisJob{Channel::data, 16};
+/// RewriteRequest, RewriteResponse.
+inline constexpr MessageType kRewriteShards{Channel::data, 20};
 
 /// The unit in which whole shards are received from clients and copied between nodes.
 inline constexpr std::size_t kShardPieceBytes = 512 * kKibibyte;

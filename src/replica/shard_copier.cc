@@ -195,4 +195,17 @@ Result<bool> ShardCopier::store_shard(const NodeId& source, const QueuedShard& s
   return true;
 }
 
+Result<std::pair<Reservation, Reservation>> reserve_rewrite_memory(
+    const ShardCopier::Dependencies& node, std::size_t byte_count) {
+  const std::size_t pool_bytes = std::min(byte_count, node.memory.get_limit_bytes());
+  NEARCUT_ASSIGN_OR_RETURN(Reservation reservation,
+                           node.memory.reserve_bytes(pool_bytes, kIngestMemoryTimeout));
+  NEARCUT_ASSIGN_OR_RETURN(
+      Reservation overflow_reservation,
+      byte_count > pool_bytes
+          ? node.overflow_memory.reserve_bytes(byte_count - pool_bytes, kIngestMemoryTimeout)
+          : Reservation());
+  return std::pair(std::move(reservation), std::move(overflow_reservation));
+}
+
 }  // namespace nearcut

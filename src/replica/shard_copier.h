@@ -116,4 +116,8 @@ struct UploadCopyOptions {
   ShardCopier::ProgressHandler on_progress;
 };
 
+/// Reserves `byte_count` for the writing of one shard, from `memory` and then `overflow_memory`.
+[[nodiscard]] Result<std::pair<Reservation, Reservation>> reserve_rewrite_memory(
+    const ShardCopier::Dependencies& node, std::size_t byte_count);
+
 }  // namespace nearcut

@@ -76,14 +76,17 @@ ShardSpool StagedShard::get_spool() {
           }};
 }
 
+ShardInput StagedShard::get_input() const {
+  return {state_->size, std::bind_front(read_staged_file, std::cref(state_->staged))};
+}
+
 Result<ShardDescriptor> StagedShard::seal() {
   if (!state_->sealed_descriptor) {
     state_->spool.reset();
     if (state_->is_preallocated) {
       NEARCUT_RETURN_IF_ERROR(state_->staged.file.truncate_to(state_->size));
     }
-    const auto read_at = std::bind_front(read_staged_file, std::cref(state_->staged));
-    NEARCUT_ASSIGN_OR_RETURN(ShardDescriptor descriptor, verify_shard({state_->size, read_at}));
+    NEARCUT_ASSIGN_OR_RETURN(ShardDescriptor descriptor, verify_shard(get_input()));
     NEARCUT_RETURN_IF_ERROR(check_shard_key(descriptor.key, state_->key));
     state_->sealed_descriptor = std::move(descriptor);
   }

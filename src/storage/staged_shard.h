@@ -28,6 +28,9 @@ class StagedShard {
   /// seal(). It stays valid when this object moves.
   [[nodiscard]] ShardSpool get_spool();
 
+  /// Returns the bytes that were written. It stays valid when this object moves.
+  [[nodiscard]] ShardInput get_input() const;
+
   /// Ends writing: verifies every checksum and the key, and returns the
   /// descriptor that the file states. Idempotent. Returns ErrorCode::data_loss for a bad shard.
   [[nodiscard]] Result<ShardDescriptor> seal();

@@ -126,6 +126,8 @@ def call_dataset_operations(call_operation):
     assert dataset["axes"]["lat"]["values"]
     call_operation("locateSegment", dataset="sst", segment_id=0)
     call_operation("showSourceProfile", dataset="sst")
+    for operation_id in ("startRewrite", "getRewrite", "stopRewrite"):
+        call_operation(operation_id, dataset="sst")
     call_operation("getDatasetMetadata", dataset="sst")
     for suffix in ("dds", "das", "dods"):
         call_operation("readOpendap", resource=f"sst.{suffix}")

@@ -14,12 +14,14 @@ import numpy as np
 import pytest
 import xarray as xr
 
+import nearcut
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster, wait_until
 from harness.etcd import call_etcd_member
 from harness.faults import enter_network_namespace
 from harness.gateway import GatewayClient
 from harness.network import can_create_namespaces
 from harness.replicas import count_replicas, list_shards, read_shards, wait_until_replicated
+from harness.shard_files import get_format_version
 from harness.testing.ingest import assert_dataset_equals, decode_sources, make_source, write_netcdf
 
 RELEASE_COMMIT = "ab8f75c"
@@ -112,6 +114,59 @@ def test_stored_data_are_read_extended_restored_and_repaired(cluster):
     assert_all_versions_are_whole(cluster)
     assert_dataset_equals(cluster, "appended", *sources)
     assert_dataset_equals(cluster, "deleted", *load_sources(cluster, "deleted", 1))
+
+
+def list_format_versions(cluster, name):
+    uuid = cluster.run_json("dataset", "show", name)["uuid"]
+    return {
+        get_format_version(Path(node["data_dir"], shard).read_bytes())
+        for node in cluster.get_nodes("storage")
+        for shard in list_shards(node, uuid)
+    }
+
+
+def test_rewrite_keeps_all_values_through_a_stop_and_killed_nodes(cluster):
+    filters = [{"name": "mask", "keep": "quality_level >= 4"}, {"name": "reduce_time"}]
+    masked = {"dataset": "synthetic", "variables": ["sst"], "filters": filters, "dtype": "float64"}
+    expected = cluster.query(masked)
+
+    def assert_values_are_equal():
+        assert_all_versions_are_whole(cluster)
+        xr.testing.assert_equal(cluster.query(masked), expected)
+
+    def restart_cluster(repair_bytes_per_second):
+        cluster.stop()
+        setting = f"repair_bytes_per_second={repair_bytes_per_second}"
+        cluster.run("cluster", "up", "--dir", cluster.directory, "--set", setting)
+
+    # At this rate, no node finishes a shard.
+    restart_cluster(1)
+    with nearcut.connect(cluster.config_path) as client:
+        assert client.dataset("appended").rewrite()["state"] == "running"
+        assert_values_are_equal()
+        assert client.dataset("appended").stop_rewrite()["state"] == "stopped"
+    cluster.run("dataset", "rewrite", "replaced")
+    cluster.kill_node(cluster.get_nodes("storage")[0])
+    restart_cluster(10**9)
+    wait_until(lambda: list_format_versions(cluster, "replaced") == {3}, "the rewrite continues")
+    assert 3 not in list_format_versions(cluster, "appended")
+
+    node = cluster.get_nodes("storage")[1]
+    cluster.kill_node(node)
+    with cluster.spawn("dataset", "rewrite", "synthetic", "--wait") as command:
+        cluster.run("dataset", "rewrite", "appended")
+        wait_until(lambda: 3 in list_format_versions(cluster, "appended"), "some are converted")
+        assert_values_are_equal()
+        cluster.start()
+        assert command.wait(120) == 0
+    assert_values_are_equal()
+    with nearcut.connect(cluster.config_path) as client:
+        assert client.dataset("appended").rewrite(wait=True)["state"] == "finished"
+
+    for name in ("appended", "synthetic"):
+        assert list_format_versions(cluster, name) == {3}
+    cluster.kill_node(cluster.get_nodes("storage")[2])
+    assert_values_are_equal()
 
 
 def test_stored_datasets_get_the_corrected_results(cluster):

@@ -268,6 +268,41 @@ paths:
             application/json:
               schema: {type: object, properties: {name: *text, is_running: *flag, write_token: *text}}
         default: *error
+  /v1/datasets/{dataset}/rewrite:
+    parameters: [*dataset]
+    post:
+      operationId: startRewrite
+      tags: [Datasets]
+      summary: Convert the stored files of a dataset to the current format, in the background
+      x-role: ingest
+      responses: &rewrite_responses
+        "200":
+          description: >-
+            The state of the storage nodes. `incomplete` means that one has not started, or has
+            finished before a move; start the rewrite again. An unreachable node counts as `running`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: *text
+                  state: {enum: [running, finished, stopped, incomplete]}
+                  rewritten_shard_count: *count
+                  unfinished_node_count: *count
+                  errors: {type: array, items: {type: object, properties: {node: *text, message: *text}}}
+        default: *error
+    get:
+      operationId: getRewrite
+      tags: [Datasets]
+      summary: Describe the rewrite of a dataset
+      x-role: ingest
+      responses: *rewrite_responses
+    delete:
+      operationId: stopRewrite
+      tags: [Datasets]
+      summary: Stop the rewrite of a dataset
+      x-role: ingest
+      responses: *rewrite_responses
   /v1/datasets/{dataset}/tags/{tag}:
     parameters: [*dataset, {name: tag, in: path, required: true, schema: *text}]
     put:
