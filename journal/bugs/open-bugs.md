@@ -12,7 +12,6 @@ trigger, which passed. [H13](h13-regional-anomaly.md) has its own entry.
 | [VB7](vb7-first-write-blocked-disk.md) | independent tester (model), part `restore and status fixes` | The gateway's syncs block during a new cluster's first write | A delay of 20 s | `service/node_catalog_lease.cc` saves the first catalog with witnesses | A shorter timeout for that save | `test_catalog_writes.py -k first_write` |
 | [VB8](vb8-parts-after-backup-restore.md) | independent tester (model), part `restore and status fixes` | A restore of a backup that lacks a finished `--part` | The last part exits with 0, without a version | `catalog/replication/backup.cc` keeps the outdated part states | Mark them as lost | `test_catalog_writes.py -k last_part` |
 | [VB9](vb9-undo-hint-full-catalog.md) | independent tester (model), part `restore and status fixes` | `dataset delete` beyond the catalog's margin | The printed undo is refused | `cli/discard_confirmation.cc` does not know the catalog's size | Report in the version listing whether a restore fits | `test_catalog_writes.py -k deletion` |
-| [VU2](vu2-suffix-records-fill-catalog.md) | independent tester (model), part `user and catalog fixes` | About 20,000 appends in a day, or fewer in a nearly full catalog | Writes fail with "the catalog is full" until versions expire | `catalog/records/suffix_records.cc` keeps about 12 KB per append | Combine a dataset's suffix records | `test_appends_fill_catalog.py` |
 | [VN4](vn4-restore-on-full-disks.md) | independent tester (model), part `collection and source fixes` | A restore without a node's copy, after a version expired, while all nodes' disks are full | The cluster stays `degraded`; no data is lost | `catalog/replication/catalog_cache.cc` continues without saving the previous catalog, which the reconciliation needs | Pass the previous copy in memory | `test_restore_on_full_disks.py` |
 
 ## Queries
@@ -36,7 +35,8 @@ These come from reading or from a single run, and have no test.
 
 - A combiner holds an arriving partial twice while it unpacks it, one at a time, and reserves one copy (K22). Eight concurrent
   reductions with 224 checkpoints and 13 restored partials took paused and resumed nodes of 128 MiB to only 44 MiB.
-- A catalog beyond the block cache's size and full pools together may exceed a node's budget (U14).
+- Some passes over a large catalog take memory outside the pools, and were not measured beside full pools: the expiry timers of
+  discarded versions, the reconciliation after a restore, and a node's copy of all keys after a long absence (U14).
 - Part `overload`: on 240 nodes of one machine, etcd was unavailable for 230 s, perhaps from the load.
 - Part `core history`: a job can wait at a full combiner while another node's pool is empty. Purged names keep their catalog
   entries, and a refused filter registration keeps its blob. The records of retained jobs are in no memory pool.

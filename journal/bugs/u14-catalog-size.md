@@ -10,10 +10,7 @@
 `estimate_catalog_bytes` would then exceed half of the smallest node's memory. Deletions, commits, changes of
 users and repair are never refused. Restores have a [margin](th1-restores-fill-catalog.md).
 
-**Cost and limits.** Only the block cache yields memory to the catalog, 27 MiB on a default node. A larger catalog and
-full pools together can still exceed the budget. A limit at that share was rejected: it would refuse the twelfth append
-within a day to a dataset of 745,000 steps. Concurrent writes can pass the limit by one record each.
-
-One run with a full catalog and 15 concurrent queries on nodes of 64 MiB peaked at 57 MiB, so no test shows that excess.
+**Cost and limits.** That limit was ten times the memory that was set aside. Since [catalog-memory.md](../design/catalog-memory.md),
+the two are equal. Concurrent writes can pass the limit by one record each.
 
 **Test.** `test_catalog_and_metadata_memory.py::test_full_catalog_refuses_only_growth`

@@ -8,9 +8,11 @@ datasets, and append 239 beside 50. No data is lost, and the space returns when 
 **Cause.** Since the fix of [VL4](vl4-early-expiry.md), each append keeps a suffix record of about 12 KB for
 `version_retention_seconds`. This brings back a part of [VM6](vm6-appends-fill-catalog.md).
 
-**Fix.** None. It is the accepted cost of VL4's fix, without which backups became unreadable. Combining a dataset's
-suffix records was not tried.
+**Fix.** The 12 KB were the estimate for parsed copies of each record. Records now stay compressed, so a suffix record counts
+about 150 bytes, and appends have a limit of their own, above that of other writes
+([catalog-memory.md](../design/catalog-memory.md)). Combining or thinning the records was rejected, since a backup may name any of them.
 
-**Cost and limits.** Default nodes accept about 20,000 appends per retention period, and fewer beside a large catalog.
+**Cost and limits.** Calculated for default nodes: about 25,000 appends per retention period beside a full catalog, and 150,000
+beside an empty one. In a nearly full catalog, their records can still keep other writes out until they expire.
 
-**Test.** The expected failure `known_bugs/test_appends_fill_catalog.py`
+**Test.** `tests/catalog/test_appends_fill_catalog.py`

@@ -36,9 +36,10 @@ Result<VersionRecord> find_requested_version(const DatasetSources& data,
 
 std::size_t estimate_listing_text_bytes(const DataSnapshot& snapshot) {
   std::size_t text_bytes = 0;
-  for (const auto& [key, record] : snapshot.datasets) {
+  snapshot.visit_datasets([&](const DatasetRecord& record) {
     text_bytes += record.has_latest() ? estimate_summary_text_bytes(record.latest()) : 0;
-  }
+    return true;
+  });
   return text_bytes;
 }
 
@@ -48,12 +49,12 @@ Status list_datasets(const DatasetSources& data, HttpExchange& exchange) {
   NEARCUT_RETURN_IF_ERROR(exchange.reserve_json_memory(text_bytes));
   const auto snapshot = data.catalog.get_snapshot();
   Json datasets = Json::array();
-  for (const auto& [key, record] : snapshot->datasets) {
-    if (record.has_latest() &&
-        check_dataset_access(*snapshot, record.latest().name(), exchange.get_user())) {
+  snapshot->visit_datasets([&](const DatasetRecord& record) {
+    if (record.has_latest() && has_dataset_access(record, exchange.get_user())) {
       datasets.push_back(summarize_version(record.latest()));
     }
-  }
+    return true;
+  });
   return exchange.send_json(datasets);
 }
 

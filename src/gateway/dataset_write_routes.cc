@@ -39,14 +39,10 @@ Result<std::string> write_dataset(const DatasetWriteRoutes& routes, const HttpEx
            token.write_id, operation);
   const auto snapshot = routes.catalog.get_snapshot();
   const RemovalFilter ended_records{
-      [&](const IngestRecord& ingest) {
-        return ingest.version().name() == name && is_ingest_ended(*snapshot, ingest);
-      },
-      [&](const VersionRecord& version) {
-        return version.name() == name && is_version_purged(*snapshot, version);
-      }};
+      [&](const IngestRecord& ingest) { return is_ingest_ended(*snapshot, ingest); },
+      [&](const VersionRecord& version) { return is_version_purged(*snapshot, version); }};
   NEARCUT_RETURN_IF_ERROR(
-      remove_records(routes.catalog, ended_records, routes.resolver.get_loader()));
+      remove_records(routes.catalog, name, ended_records, routes.resolver.get_loader()));
   NEARCUT_RETURN_IF_ERROR(routes.lease.publish_writes());
   return response;
 }
@@ -129,7 +125,7 @@ Status restore_version(const DatasetWriteRoutes& routes, HttpExchange& exchange)
         Transaction transaction,
         build_restore_transaction(snapshot, name, version, generate_record_id(),
                                   exchange.get_user(), get_record_time()));
-    NEARCUT_RETURN_IF_ERROR(routes.capacity.check_transaction(transaction, /*is_restore=*/true));
+    NEARCUT_RETURN_IF_ERROR(routes.capacity.check_transaction(transaction, CatalogGrowth::restore));
     // Restoring the latest version writes at most the dataset's record.
     const std::int64_t latest_version =
         snapshot.get_dataset(name).last_version() + (transaction.puts.size() <= 1 ? 0 : 1);

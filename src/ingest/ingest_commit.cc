@@ -94,8 +94,8 @@ Result<CommitProgress> IngestCommitter::advance_open_attempt(const CommitRequest
 
 Result<std::int64_t> IngestCommitter::find_earlier_commit(const CommitRequest& request) const {
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, catalog_.read_snapshot());
-  if (const VersionRecord* version = find_committed_version(*snapshot, request.generation)) {
-    return version->version();
+  if (const std::int64_t version = find_committed_version(*snapshot, request.generation)) {
+    return version;
   }
   NEARCUT_ASSIGN_OR_RETURN(
       const auto response,

@@ -233,7 +233,9 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
   const std::string key = get_attempt_key(std::move(request), record);
   const auto plan_opening = [&](const DataSnapshot& current) -> Result<PlannedWrite> {
     NEARCUT_ASSIGN_OR_RETURN(PlannedWrite write, plan_attempt_opening(current, key, proposal));
-    NEARCUT_RETURN_IF_ERROR(capacity_.check_transaction(write.transaction));
+    NEARCUT_RETURN_IF_ERROR(capacity_.check_transaction(
+        write.transaction,
+        proposal.change().is_append() ? CatalogGrowth::append : CatalogGrowth::ordinary));
     return write;
   };
   NEARCUT_ASSIGN_OR_RETURN(

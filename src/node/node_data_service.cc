@@ -17,6 +17,8 @@ namespace nearcut {
 namespace {
 
 constexpr std::chrono::seconds kBlobMirrorInterval{60};
+/// Each run reads the whole catalog, and each change requests one.
+constexpr int kMirrorSleepToWorkRatio = 20;
 /// The openings of ingests take this fraction of the node's memory, out of its overhead.
 constexpr std::size_t kOpeningMemoryDivisor = 32;
 
@@ -47,8 +49,12 @@ class NodeDataService final : public DataService {
       return storage_->start();
     }
     node_.catalog.subscribe(std::string(kDataPrefix), [this] { blob_mirror_.request_run(); });
-    blob_mirror_.start("blob-mirror", kBlobMirrorInterval, [this](const std::stop_token&) {
-      return blobs_.mirror_blobs(!node_.catalog.find_entry(kGarbageCollectionSuspendedKey));
+    blob_mirror_.start("blob-mirror", kBlobMirrorInterval, [this](const std::stop_token& token) {
+      const std::chrono::nanoseconds cpu_time = get_thread_cpu_time();
+      Status status =
+          blobs_.mirror_blobs(!node_.catalog.find_entry(kGarbageCollectionSuspendedKey));
+      sleep_unless_stopped(token, kMirrorSleepToWorkRatio * (get_thread_cpu_time() - cpu_time));
+      return status;
     });
     return {};
   }

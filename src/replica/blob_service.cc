@@ -13,6 +13,7 @@
 namespace nearcut {
 namespace {
 
+constexpr std::int64_t kMaxUndividedKeyCount = 8192;
 constexpr std::chrono::seconds kSearchTimeout{2};
 /// The blobs that one sender has in flight. A node stores those that it gets with shared syncs.
 constexpr std::size_t kMaxPendingBlobCount = 128;
@@ -242,13 +243,23 @@ Status BlobService::replicate_blobs(const std::set<std::string>& blob_ids) {
 }
 
 Status BlobService::mirror_blobs(bool should_delete_unused) {
-  std::set<std::string> absent_ids = catalog_.get_snapshot()->list_committed_blob_ids();
-  for (const std::string& blob_id : store_.list_blob_ids()) {
-    if (absent_ids.erase(blob_id) == 0 && should_delete_unused) {
-      store_.delete_unused_blob(blob_id, std::chrono::file_clock::now());
+  // The ids of a large catalog are compared in parts, by their first digit.
+  const bool is_large = catalog_.get_snapshot()->state.get_key_count() > kMaxUndividedKeyCount;
+  Status last_failure;
+  for (int digit = 0; digit < (is_large ? 16 : 1); ++digit) {
+    const std::string prefix = is_large ? fmt::format("{:x}", digit) : "";
+    std::set<std::string> absent_ids = catalog_.get_snapshot()->list_committed_blob_ids(
+        [&](const std::string& id) { return id.starts_with(prefix); });
+    for (const std::string& blob_id : store_.list_blob_ids(prefix)) {
+      if (absent_ids.erase(blob_id) == 0 && should_delete_unused) {
+        store_.delete_unused_blob(blob_id, std::chrono::file_clock::now());
+      }
+    }
+    if (Status status = replicate_blobs(absent_ids); !status) {
+      last_failure = std::move(status);
     }
   }
-  return replicate_blobs(absent_ids);
+  return last_failure;
 }
 
 }  // namespace nearcut

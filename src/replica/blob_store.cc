@@ -79,12 +79,12 @@ void BlobStore::evict_cached_pages(const std::string& blob_id) const {
   }
 }
 
-std::vector<std::string> BlobStore::list_blob_ids() const {
+std::vector<std::string> BlobStore::list_blob_ids(std::string_view prefix) const {
   std::set<std::string> ids;
   for (Disk* disk : disks_.list_healthy_disks()) {
     std::ignore =
         visit_directory(*disk, disk->get_path() / kBlobDirectory, [&](const std::string& name) {
-          if (starts_with_blob_id(name)) {
+          if (name.starts_with(prefix) && starts_with_blob_id(name)) {
             ids.insert(name);
           }
           return Status{};

@@ -35,8 +35,8 @@ class BlobStore {
   /// Makes the next read of the blob access the device.
   void evict_cached_pages(const std::string& blob_id) const;
 
-  /// The result is sorted.
-  [[nodiscard]] std::vector<std::string> list_blob_ids() const;
+  /// Returns the ids that begin with `prefix`, sorted.
+  [[nodiscard]] std::vector<std::string> list_blob_ids(std::string_view prefix = {}) const;
 
   /// Deletes a blob that no record needed at `check_time`. One that was written since, or shortly
   /// before, is kept, because its record may follow. Returns whether it deleted the blob.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/thread.h"
 #include "catalog/records/dataset_changes.h"
 #include "catalog/records/dataset_versions.h"
 #include "catalog/records/record_removal.h"
@@ -15,6 +16,10 @@ namespace nearcut {
 namespace {
 
 constexpr std::chrono::milliseconds kInterval{500};
+/// Each search for expired records reads the whole catalog.
+constexpr int kExpirySleepToWorkRatio = 10;
+/// A request for one version parses all records of its dataset except the suffix records.
+constexpr std::size_t kMaxExtendedRecordCount = 256;
 constexpr std::chrono::hours kPruningInterval{1};
 /// Lets the commit that excluded a live but partly cut-off node finish before the node returns.
 constexpr std::chrono::seconds kMaxReadmissionDelay{10};
@@ -43,9 +48,9 @@ std::map<std::string, ExpiryTimers::Timer> list_expiry_timers(const DataSnapshot
   for (const auto& [key, ingest] : snapshot.ingests) {
     timers[get_timer_id(ingest)].timeout = config.ingest_timeout;
   }
-  for (const auto& [key, version] : snapshot.retired_versions) {
+  std::ignore = snapshot.visit_retired_versions("", [&](const VersionRecord& version) {
     if (version.is_extended()) {
-      continue;
+      return Status{};
     }
     ExpiryTimers::Timer& timer = timers[get_timer_id(version)];
     timer.timeout = config.discarded_retention;
@@ -53,7 +58,8 @@ std::map<std::string, ExpiryTimers::Timer> list_expiry_timers(const DataSnapshot
     if (std::ranges::count(version.tags(), format_restore_tag(version.version())) > 0) {
       timer.initial_age = std::chrono::seconds(get_record_time() - version.retirement_time());
     }
-  }
+    return Status{};
+  });
   return timers;
 }
 
@@ -123,38 +129,70 @@ Status CatalogController::control_catalog() {
   // Expiry reads blobs, whose loss must not stop the repairs.
   const Status placement_status =
       control_placement().and_then([this] { return request_upload_checks(); });
-  NEARCUT_RETURN_IF_ERROR(expire_records());
+  if (Clock::now() >= expiry_time_) {
+    const std::chrono::nanoseconds cpu_time = get_thread_cpu_time();
+    const Status status = expire_records();
+    expiry_time_ = Clock::now() + kExpirySleepToWorkRatio * (get_thread_cpu_time() - cpu_time);
+    NEARCUT_RETURN_IF_ERROR(status);
+  }
   return placement_status;
 }
 
-Status CatalogController::expire_records() {
-  const NodeConfig& config = node_.config;
-  const std::int64_t now = get_record_time();
-  const auto snapshot = node_.catalog.get_snapshot();
-  expiry_timers_.set_timers(list_expiry_timers(*snapshot, config));
-  NEARCUT_RETURN_IF_ERROR(expiry_timers_.synchronize_ages());
-  const auto is_aborted = [&](const IngestRecord& ingest) {
-    return expiry_timers_.is_expired(get_timer_id(ingest)) || is_ingest_ended(*snapshot, ingest);
+/// `snapshot` must outlive the filter.
+RemovalFilter CatalogController::make_expiry_filter(const DataSnapshot& snapshot) {
+  const auto is_aborted = [this, &snapshot](const IngestRecord& ingest) {
+    return expiry_timers_.is_expired(get_timer_id(ingest)) || is_ingest_ended(snapshot, ingest);
   };
-  const auto is_expired = [&](const VersionRecord& version) {
-    const VersionRetention retention{config.version_retention, config.discarded_retention};
+  const auto is_expired = [this, &snapshot, now = get_record_time()](const VersionRecord& version) {
+    const VersionRetention retention{node_.config.version_retention,
+                                     node_.config.discarded_retention};
     // An extended version stays readable without its record.
     const bool is_due = version.is_extended() ? now > retention.get_expiry_time(version)
                                               : expiry_timers_.is_expired(get_timer_id(version));
-    return (is_due && (!is_version_retained(*snapshot, version) ||
-                       is_restore_tag_obsolete(*snapshot, version))) ||
-           is_version_purged(*snapshot, version);
+    return (is_due && (!is_version_retained(snapshot, version) ||
+                       is_restore_tag_obsolete(snapshot, version))) ||
+           is_version_purged(snapshot, version);
   };
+  return {is_aborted, is_expired};
+}
+
+Status CatalogController::expire_records() {
+  const auto snapshot = node_.catalog.get_snapshot();
+  expiry_timers_.set_timers(list_expiry_timers(*snapshot, node_.config));
+  NEARCUT_RETURN_IF_ERROR(expiry_timers_.synchronize_ages());
   if (Clock::now() - pruning_time_ >= kPruningInterval) {
     pruning_time_ = Clock::now();
-    NEARCUT_RETURN_IF_ERROR(prune_removal_records(node_.etcd, now));
+    NEARCUT_RETURN_IF_ERROR(prune_removal_records(node_.etcd, get_record_time()));
   }
-  Status status = remove_records(node_.catalog, {is_aborted, is_expired}, node_.load_version);
-  if (CatalogCapacity{node_.cache, node_.membership}.is_half_full() &&
-      !build_suffix_transaction(*node_.catalog.get_snapshot()).puts.empty()) {
-    NEARCUT_RETURN_IF_ERROR(node_.catalog.update_records(build_suffix_transaction));
+  std::map<std::string, std::size_t> extended_counts_by_name;
+  for (const auto& [key, ingest] : snapshot->ingests) {
+    extended_counts_by_name[ingest.version().name()];
   }
-  return status;
+  std::ignore = snapshot->visit_retired_versions("", [&](const VersionRecord& version) {
+    extended_counts_by_name[version.name()] +=
+        version.is_extended() && !is_suffix_record(version) ? 1 : 0;
+    return Status{};
+  });
+  const bool is_half_full = CatalogCapacity{node_.cache, node_.membership}.is_half_full();
+  Status last_failure;
+  for (const auto& entry : extended_counts_by_name) {
+    const std::string& name = entry.first;
+    // The copy keeps the parsed records of only this dataset.
+    const DataSnapshot copy(snapshot->state, *snapshot);
+    Status status =
+        remove_records(node_.catalog, name, make_expiry_filter(copy), node_.load_version);
+    const auto build = [&](const DataSnapshot& current) {
+      return build_suffix_transaction(current, name);
+    };
+    if (entry.second > (is_half_full ? 0 : kMaxExtendedRecordCount) && !build(copy).puts.empty()) {
+      NEARCUT_RETURN_IF_ERROR(node_.catalog.update_records(build));
+    }
+    if (!status && !node_.cache.is_synchronized()) {
+      return status;
+    }
+    last_failure = status ? last_failure : status;
+  }
+  return last_failure;
 }
 
 bool CatalogController::is_restore_tag_obsolete(const DataSnapshot& snapshot,

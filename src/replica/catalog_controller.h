@@ -52,6 +52,7 @@ class CatalogController {
 
   [[nodiscard]] Status control_catalog();
   [[nodiscard]] Status expire_records();
+  [[nodiscard]] RemovalFilter make_expiry_filter(const DataSnapshot& snapshot);
   /// Returns whether only the tag of a catalog restore retains the extended `version`, and its
   /// blobs were collected before that restore. It is then readable only without its record.
   [[nodiscard]] bool is_restore_tag_obsolete(const DataSnapshot& snapshot,
@@ -82,6 +83,7 @@ class CatalogController {
   Clock::time_point propagation_time_;
   /// The last epoch that request_upload_checks() has assigned.
   std::int64_t propagated_epoch_ = 0;
+  Clock::time_point expiry_time_;
   Clock::time_point pruning_time_ = Clock::now();
   ExpiryTimers expiry_timers_{node_.etcd};
   PeriodicTask task_;

@@ -22,6 +22,8 @@ constexpr std::chrono::seconds kMaxVerificationTime{10};
 constexpr std::chrono::hours kConfirmationTimeout{1};
 constexpr std::chrono::milliseconds kConfirmationPollInterval{100};
 constexpr int kPollsPerProbe = 5;
+/// Bounds the memory of a pass.
+constexpr std::size_t kMaxDatasetCountPerPass = 4096;
 
 bool belongs_to_open_attempt(const DataSnapshot& snapshot, const std::string& generation) {
   // The generation of compacted shards extends that of their attempt.
@@ -34,24 +36,11 @@ bool belongs_to_open_attempt(const DataSnapshot& snapshot, const std::string& ge
 /// names the blob.
 bool has_become_needed(const std::string& blob_id, const DataSnapshot& previous,
                        const DataSnapshot& current) {
-  if (&current == &previous) {
-    return false;
-  }
-  const auto is_new_user = [&](const std::string& key, const VersionRecord& version) {
-    const auto revision = previous.key_revisions.find(key);
-    return (revision == previous.key_revisions.end() ||
-            revision->second != current.key_revisions.at(key)) &&
-           std::ranges::count(version.blob_ids(), blob_id) > 0;
-  };
-  const auto has_new_user = [&](const auto& records, const auto& get_version) {
-    return std::ranges::any_of(records, [&](const auto& entry) {
-      return is_new_user(entry.first, std::invoke(get_version, entry.second));
-    });
-  };
   return current.placement->epoch != previous.placement->epoch ||
-         has_new_user(current.ingests, &IngestRecord::version) ||
-         has_new_user(current.datasets, &DatasetRecord::latest) ||
-         has_new_user(current.retired_versions, std::identity());
+         !current.state.visit_changes(
+             previous.state, kDataPrefix, [&](const KeyValue*, const KeyValue* after) {
+               return after == nullptr || after->value.find(blob_id) == std::string::npos;
+             });
 }
 
 std::vector<bool> find_held_groups(const PlacementMap& map, const NodeId& node_id) {
@@ -82,7 +71,16 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
   // A record precedes its files, so files are listed before the records are read.
   std::vector<std::string> paths;
   std::map<std::string, std::vector<std::string>> generations;
-  NEARCUT_ASSIGN_OR_RETURN(const auto uuids, node_.shards.list_dataset_uuids());
+  NEARCUT_ASSIGN_OR_RETURN(auto uuids, node_.shards.list_dataset_uuids());
+  if (uuids.size() > kMaxDatasetCountPerPass) {
+    // Each part gets two consecutive passes, which report_unknown_paths() needs.
+    const std::size_t part_count = uuids.size() / kMaxDatasetCountPerPass + 1;
+    const std::size_t part_index = partial_pass_count_++ / 2 % part_count;
+    std::erase_if(uuids, [&](const std::string& uuid) {
+      return compute_crc32c(as_byte_span(uuid)) % part_count != part_index;
+    });
+    uuids.shrink_to_fit();
+  }
   for (const std::string& uuid : uuids) {
     NEARCUT_ASSIGN_OR_RETURN(generations[uuid], node_.shards.list_generations(uuid));
     std::ranges::transform(generations[uuid], std::back_inserter(paths),
@@ -95,7 +93,7 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
     return {};
   }
   std::uint32_t file_checksum = 0;
-  for (const std::vector<std::string>* names : {&uuids, &std::as_const(paths)}) {
+  for (const std::vector<std::string>* names : {&uuids, &paths}) {
     for (const std::string& name : *names) {
       file_checksum += compute_crc32c(as_byte_span(name));
     }
@@ -124,8 +122,16 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
   NEARCUT_RETURN_IF_ERROR(removals_.update_paths(paths));
   Pass pass{snapshot, stop_token};
   Status last_failure = collect_blobs(pass, blob_ids);
+  std::map<std::string, StoredVersions> versions;
+  std::ignore = snapshot->visit_versions("", [&](const VersionRecord& version) {
+    if (generations.contains(version.uuid())) {
+      versions[version.uuid()].names.insert(version.name());
+      versions[version.uuid()].numbers.push_back(version.version());
+    }
+    return Status{};
+  });
   for (auto& [uuid, names] : generations) {
-    if (Status status = collect_dataset(pass, uuid, std::move(names)); !status) {
+    if (Status status = collect_dataset(pass, uuid, versions[uuid], std::move(names)); !status) {
       last_failure = std::move(status);
     }
   }
@@ -172,21 +178,19 @@ Status GarbageCollector::collect_uploads(Pass& pass, const std::vector<std::stri
 }
 
 Status GarbageCollector::collect_dataset(Pass& pass, const std::string& uuid,
+                                         const StoredVersions& versions,
                                          std::vector<std::string> generations) {
   const DataSnapshot& snapshot = *pass.snapshot;
-  std::vector<const VersionRecord*> versions = snapshot.list_versions();
-  std::erase_if(versions, [&](const VersionRecord* version) { return version->uuid() != uuid; });
   std::erase_if(generations, std::bind_front(belongs_to_open_attempt, std::cref(snapshot)));
-  CollectedDataset current{.generations = std::move(generations)};
-  std::ranges::transform(versions, std::back_inserter(current.versions), &VersionRecord::version);
+  CollectedDataset current{.versions = versions.numbers, .generations = std::move(generations)};
   CollectedDataset& collected = collected_datasets_[uuid];
   if (current.versions != collected.versions || current.generations != collected.generations) {
     NEARCUT_RETURN_IF_ERROR(
-        collect_named_generations(pass, versions, collected.segment_times, current));
+        collect_named_generations(pass, uuid, versions, collected.segment_times, current));
     collected = std::move(current);
   }
   bool is_directory_needed =
-      !versions.empty() || std::ranges::any_of(snapshot.ingests, [&](const auto& entry) {
+      !versions.numbers.empty() || std::ranges::any_of(snapshot.ingests, [&](const auto& entry) {
         return entry.second.version().uuid() == uuid;
       });
   for (const std::string& generation : collected.unnamed_generations) {
@@ -202,15 +206,22 @@ Status GarbageCollector::collect_dataset(Pass& pass, const std::string& uuid,
   return is_directory_needed ? Status{} : node_.shards.delete_dataset(uuid);
 }
 
-Status GarbageCollector::collect_named_generations(
-    Pass& pass, const std::vector<const VersionRecord*>& versions,
-    const SegmentTimes& previous_times, CollectedDataset& current) {
+Status GarbageCollector::collect_named_generations(Pass& pass, const std::string& uuid,
+                                                   const StoredVersions& versions,
+                                                   const SegmentTimes& previous_times,
+                                                   CollectedDataset& current) {
   std::shared_ptr<const Dataset> dataset;
-  std::set<std::string_view> attempt_generations;
-  for (const VersionRecord* version : versions) {
-    attempt_generations.insert(get_attempt_generation(*version));
-    NEARCUT_ASSIGN_OR_RETURN(dataset, node_.load_version(*version));
-    add_segment_times(*dataset, current.segment_times);
+  std::set<std::string> attempt_generations;
+  const auto add_version = [&](const VersionRecord& version) -> Status {
+    if (version.uuid() == uuid) {
+      attempt_generations.emplace(get_attempt_generation(version));
+      NEARCUT_ASSIGN_OR_RETURN(dataset, node_.load_version(version));
+      add_segment_times(*dataset, current.segment_times);
+    }
+    return {};
+  };
+  for (const std::string& name : versions.names) {
+    NEARCUT_RETURN_IF_ERROR(pass.snapshot->visit_versions(name, add_version));
   }
   for (const std::string& generation : current.generations) {
     if (const auto times = current.segment_times.find(generation);
@@ -372,7 +383,8 @@ Status GarbageCollector::delete_moved_shards(Pass& pass, const PlacementGroup& g
 Status GarbageCollector::collect_blobs(Pass& pass, const std::vector<std::string>& blob_ids) {
   const DataSnapshot& snapshot = *pass.snapshot;
   const auto start_time = std::chrono::file_clock::now();
-  std::set<std::string> needed_ids = snapshot.list_committed_blob_ids();
+  std::set<std::string> needed_ids = snapshot.list_committed_blob_ids(
+      [&](const std::string& id) { return std::ranges::binary_search(blob_ids, id); });
   for (const auto& [key, ingest] : snapshot.ingests) {
     needed_ids.insert(ingest.version().blob_ids().begin(), ingest.version().blob_ids().end());
   }

@@ -68,6 +68,12 @@ class GarbageCollector {
     bool has_kept_blob = false;
   };
 
+  /// The records of one dataset uuid.
+  struct StoredVersions {
+    std::set<std::string> names;
+    std::vector<std::int64_t> numbers;
+  };
+
   /// What was true when a dataset's files were last collected. Unchanged parts are skipped.
   struct CollectedDataset {
     std::vector<std::int64_t> versions;
@@ -78,10 +84,11 @@ class GarbageCollector {
   };
 
   [[nodiscard]] Status collect_dataset(Pass& pass, const std::string& uuid,
+                                       const StoredVersions& versions,
                                        std::vector<std::string> generations);
   /// Fills `current` and deletes the shards that `versions` name but do not need here.
-  [[nodiscard]] Status collect_named_generations(Pass& pass,
-                                                 const std::vector<const VersionRecord*>& versions,
+  [[nodiscard]] Status collect_named_generations(Pass& pass, const std::string& uuid,
+                                                 const StoredVersions& versions,
                                                  const SegmentTimes& previous_times,
                                                  CollectedDataset& current);
   /// Deletes the uploads of open attempts whose groups have moved away.
@@ -112,6 +119,8 @@ class GarbageCollector {
   /// Held from the comparison of a pass's records with the cached ones until the file is deleted.
   std::mutex deletion_mutex_;
   bool has_backlog_ = false;
+  /// Counts the passes that covered only a part of the datasets.
+  std::size_t partial_pass_count_ = 0;
   /// The inputs of the last pass if it has left nothing to do. Repeating it would only load etcd.
   std::weak_ptr<const DataSnapshot> finished_snapshot_;
   std::uint32_t finished_file_checksum_ = 0;

@@ -57,10 +57,13 @@ Status ReplicaAuditor::audit_files(const std::stop_token& stop_token) {
 
 void ReplicaAuditor::audit_blobs(const DataSnapshot& snapshot) {
   const std::vector<std::string> stored_ids = node_.blobs.list_blob_ids();
-  for (const std::string& blob_id : snapshot.list_committed_blob_ids()) {
-    if (!std::ranges::binary_search(stored_ids, blob_id)) {
-      node_.maintainer.report_bad_blob(blob_id);
-    }
+  const PlacementMap& map = *snapshot.placement;
+  const auto is_absent = [&](const std::string& id) {
+    return map.groups[map.get_group_index(id)].has_replica(node_.node_id) &&
+           !std::ranges::binary_search(stored_ids, id);
+  };
+  for (const std::string& blob_id : snapshot.list_committed_blob_ids(is_absent)) {
+    node_.maintainer.report_bad_blob(blob_id);
   }
 }
 

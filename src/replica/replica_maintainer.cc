@@ -85,7 +85,8 @@ void ReplicaMaintainer::report_bad_blob(const std::string& blob_id) {
   const auto snapshot = catalog_.get_snapshot();
   const PlacementMap& map = *snapshot->placement;
   if (!map.groups.empty() && is_group_complete(map, map.get_group_index(blob_id)) &&
-      snapshot->list_committed_blob_ids().contains(blob_id)) {
+      !snapshot->list_committed_blob_ids([&](const std::string& id) { return id == blob_id; })
+           .empty()) {
     log_warning("checking all replicas, because blob {} is absent or corrupt", blob_id);
     request_full_check();
   }
@@ -392,9 +393,8 @@ Status ReplicaMaintainer::copy_incoming_uploads(const std::stop_token& stop_toke
 void ReplicaMaintainer::copy_missing_blobs(const DataSnapshot& snapshot,
                                            MissingCounts& missing_counts) {
   const PlacementMap& map = *snapshot.placement;
-  std::set<std::string> blob_ids = snapshot.list_committed_blob_ids();
-  std::erase_if(blob_ids,
-                [&](const auto& id) { return !missing_counts.contains(map.get_group_index(id)); });
+  const std::set<std::string> blob_ids = snapshot.list_committed_blob_ids(
+      [&](const std::string& id) { return missing_counts.contains(map.get_group_index(id)); });
   if (node_.blobs.replicate_blobs(blob_ids)) {
     return;
   }

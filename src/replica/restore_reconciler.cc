@@ -31,10 +31,13 @@ void visit_previous_catalogs(const DiskSet& disks, const CatalogState& current,
   }
   const CatalogSnapshot summary = summarize_catalog(current);
   for (const auto& [name, disk] : files) {
-    auto snapshot = disk->run_request(
-        DiskAccess::read, std::bind_front(read_catalog_snapshot, disk->get_path() / name));
+    const std::string path = disk->get_path() / name;
+    const Result<CatalogState> snapshot =
+        read_file(*disk, path).and_then([&](const std::string& contents) {
+          return parse_snapshot_file(contents, path);
+        });
     if (snapshot && follows_restored_state(summarize_catalog(*snapshot), summary)) {
-      visit_copy(parse_version_records(snapshot->entries));
+      visit_copy(DataSnapshot(*snapshot));
     }
   }
 }
@@ -73,14 +76,15 @@ Status RestoreReconciler::reconcile_records(const std::stop_token& stop_token) {
       }
     });
     if (has_copy) {
-      for (const VersionRecord* version : current->list_versions()) {
-        pending_uuids_.insert(version->uuid());
-      }
+      std::ignore = current->visit_versions("", [this](const VersionRecord& version) {
+        pending_ids_.insert({version.name(), version.uuid()});
+        return Status{};
+      });
     }
   }
   Status last_failure;
-  std::erase_if(pending_uuids_, [&](const std::string& uuid) {
-    const Status status = stop_token.stop_requested() ? Status{} : reconcile_dataset(uuid);
+  std::erase_if(pending_ids_, [&](const DatasetId& id) {
+    const Status status = stop_token.stop_requested() ? Status{} : reconcile_dataset(id);
     last_failure = status ? last_failure : status;
     return status.has_value();
   });
@@ -88,17 +92,20 @@ Status RestoreReconciler::reconcile_records(const std::stop_token& stop_token) {
     NEARCUT_RETURN_IF_ERROR(node_.lease.publish_writes());
     has_unpublished_changes_ = false;
   }
-  if (pending_uuids_.empty()) {
-    versions_->previous = {};
-    versions_->latest_copy = {};
+  if (pending_ids_.empty()) {
+    versions_->previous = DataSnapshot();
+    versions_->latest_copy = DataSnapshot();
     ready_time_ = Clock::time_point::min();
   }
   return last_failure;
 }
 
-Status RestoreReconciler::reconcile_dataset(const std::string& uuid) {
+Status RestoreReconciler::reconcile_dataset(const DatasetId& id) {
+  // The copy keeps the parsed records of only this dataset.
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization)
+  const RestoredVersions versions = *versions_;
   const auto build = [&](const DataSnapshot& current) {
-    return versions_->build_transaction(current, uuid);
+    return versions.build_transaction(current, id);
   };
   while (true) {
     NEARCUT_ASSIGN_OR_RETURN(const Transaction transaction, build(*node_.catalog.get_snapshot()));

@@ -37,13 +37,13 @@ class RestoreReconciler {
   using Clock = std::chrono::steady_clock;
 
   [[nodiscard]] Status reconcile_records(const std::stop_token& stop_token);
-  [[nodiscard]] Status reconcile_dataset(const std::string& uuid);
+  [[nodiscard]] Status reconcile_dataset(const DatasetId& id);
 
   const Dependencies node_;
   std::atomic<Clock::time_point> ready_time_ = Clock::time_point::min();
   /// These belong to the thread of `task_`.
   std::optional<RestoredVersions> versions_;
-  std::set<std::string> pending_uuids_;
+  std::set<DatasetId> pending_ids_;
   bool has_unpublished_changes_ = false;
   PeriodicTask task_;
 };

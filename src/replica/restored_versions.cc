@@ -32,28 +32,37 @@ std::int64_t get_source_version(const VersionRecord& record) {
 }
 
 std::map<std::string, VersionRecord> list_records_by_key(const DataSnapshot& snapshot,
-                                                         const std::string& uuid) {
+                                                         const DatasetId& id) {
   std::map<std::string, VersionRecord> records;
-  for (const auto& [key, dataset] : snapshot.datasets) {
-    if (dataset.latest().uuid() == uuid) {
-      records[key] = dataset.latest();
-    }
+  if (const VersionRecord& latest = snapshot.get_dataset(id.name).latest();
+      latest.uuid() == id.uuid) {
+    records[get_dataset_key(id.name)] = latest;
   }
-  for (const auto& [key, version] : snapshot.retired_versions) {
-    if (version.uuid() == uuid) {
-      records[key] = version;
+  std::ignore = snapshot.visit_retired_versions(id.name, [&](const VersionRecord& version) {
+    if (version.uuid() == id.uuid) {
+      records[get_retired_version_key(version)] = version;
     }
-  }
+    return Status{};
+  });
   return records;
 }
 
-std::map<std::string, std::set<std::string>> list_generations_by_name(
-    const DataSnapshot& snapshot) {
-  std::map<std::string, std::set<std::string>> generations;
-  for (const VersionRecord* version : snapshot.list_versions()) {
-    generations[version->name()].insert(version->generation());
-  }
+std::set<std::string> list_generations(const DataSnapshot& snapshot, const std::string& name) {
+  std::set<std::string> generations;
+  std::ignore = snapshot.visit_versions(name, [&](const VersionRecord& version) {
+    generations.insert(version.generation());
+    return Status{};
+  });
   return generations;
+}
+
+std::vector<CatalogState::Entry> list_dataset_entries(const CatalogState& state,
+                                                      const std::string& name) {
+  std::vector<CatalogState::Entry> entries = state.list_entries(get_retired_version_prefix(name));
+  if (CatalogState::Entry entry = state.find_entry(get_dataset_key(name))) {
+    entries.push_back(std::move(entry));
+  }
+  return entries;
 }
 
 /// Returns null if the blobs of `record` are lost.
@@ -87,19 +96,20 @@ std::optional<VersionRecord> rewrite_as_prefix(const DataSnapshot& previous, Ver
 /// Returns whether the version at `key` has expired in `previous`, and only the restore keeps it.
 bool is_obsolete_record(const DataSnapshot& previous, const DataSnapshot& current,
                         const std::string& key) {
-  const auto retired = current.retired_versions.find(key);
-  return retired != current.retired_versions.end() &&
-         is_retained_only_by_restore(current, retired->second) &&
-         !previous.retired_versions.contains(key) && !is_version_purged(previous, retired->second);
+  const CatalogState::Entry entry = current.state.find_entry(key);
+  VersionRecord retired;
+  return key.starts_with(get_retired_version_prefix("")) && entry &&
+         retired.ParseFromString(entry->value) && is_retained_only_by_restore(current, retired) &&
+         !previous.state.find_entry(key) && !is_version_purged(previous, retired);
 }
 
 /// Clears `is_extended` of each version whose successor has expired in `previous`, while a tag or a
 /// `dataset restore` has kept its own files. This changes nothing for garbage collection.
 Changes plan_detachments(const DataSnapshot& previous, const DataSnapshot& current,
-                         const std::string& uuid) {
+                         const DatasetId& id) {
   Changes changes;
-  const auto previous_records = list_records_by_key(previous, uuid);
-  for (auto& entry : list_records_by_key(current, uuid)) {
+  const auto previous_records = list_records_by_key(previous, id);
+  for (auto& entry : list_records_by_key(current, id)) {
     VersionRecord& record = entry.second;
     const auto has_same_files = [&](const auto& other) {
       return std::ranges::equal(other.second.blob_ids(), record.blob_ids()) &&
@@ -116,11 +126,11 @@ Changes plan_detachments(const DataSnapshot& previous, const DataSnapshot& curre
 
 /// Skips a replaced version that cannot be loaded, and stores the error in `load_status`.
 Result<Changes> plan_changes(const RestoredVersions& restore, const DataSnapshot& current,
-                             const std::string& uuid, Status& load_status) {
+                             const DatasetId& id, Status& load_status) {
   Changes changes;
-  for (const auto& [key, record] : list_records_by_key(current, uuid)) {
+  for (const auto& [key, record] : list_records_by_key(current, id)) {
     // The number of a version from after the restore denotes other data in `previous`.
-    if (current.key_revisions.at(key) > restore.restore_revision &&
+    if (current.require_unchanged(key).mod_revision > restore.restore_revision &&
         get_source_version(record) == 0) {
       continue;
     }
@@ -145,12 +155,12 @@ Result<Changes> plan_changes(const RestoredVersions& restore, const DataSnapshot
 
 /// Garbage collection keeps unknown generations, but not the unused segments of a known one.
 Result<bool> keeps_previous_files(const RestoredVersions& restore, const DataSnapshot& current,
-                                  const std::string& uuid, const Changes& changes) {
+                                  const DatasetId& id, const Changes& changes) {
   SegmentTimes kept_times;
   // A collected blob is only unavailable while one of its holders is down.
   bool has_unavailable_record = false;
   std::int64_t max_step_count = 0;
-  for (const auto& [key, record] : list_records_by_key(current, uuid)) {
+  for (const auto& [key, record] : list_records_by_key(current, id)) {
     max_step_count = std::max(max_step_count, record.shape(0));
     if (const auto changed = changes.contains(key) ? changes.at(key) : std::optional(record)) {
       const auto dataset = load_unless_lost(restore.load_version, *changed);
@@ -165,7 +175,7 @@ Result<bool> keeps_previous_files(const RestoredVersions& restore, const DataSna
     }
   }
   SegmentTimes needed_times;
-  for (const auto& [key, record] : list_records_by_key(restore.previous, uuid)) {
+  for (const auto& [key, record] : list_records_by_key(restore.previous, id)) {
     NEARCUT_ASSIGN_OR_RETURN(const auto dataset, load_unless_lost(restore.load_version, record));
     if (!dataset) {
       return false;
@@ -178,7 +188,7 @@ Result<bool> keeps_previous_files(const RestoredVersions& restore, const DataSna
       }
     }
   }
-  for (const auto& [key, record] : list_records_by_key(restore.latest_copy, uuid)) {
+  for (const auto& [key, record] : list_records_by_key(restore.latest_copy, id)) {
     NEARCUT_ASSIGN_OR_RETURN(const auto dataset, load_unless_lost(restore.load_version, record));
     if (dataset) {
       add_segment_times(*dataset, needed_times);
@@ -190,15 +200,15 @@ Result<bool> keeps_previous_files(const RestoredVersions& restore, const DataSna
 }
 
 Result<Changes> plan_safe_changes(const RestoredVersions& restore, const DataSnapshot& current,
-                                  const std::string& uuid) {
-  if (Changes changes = plan_detachments(restore.previous, current, uuid); !changes.empty()) {
+                                  const DatasetId& id) {
+  if (Changes changes = plan_detachments(restore.previous, current, id); !changes.empty()) {
     return changes;
   }
   Status load_status;
-  NEARCUT_ASSIGN_OR_RETURN(Changes changes, plan_changes(restore, current, uuid, load_status));
+  NEARCUT_ASSIGN_OR_RETURN(Changes changes, plan_changes(restore, current, id, load_status));
   if (!changes.empty()) {
     NEARCUT_ASSIGN_OR_RETURN(const bool is_safe,
-                             keeps_previous_files(restore, current, uuid, changes));
+                             keeps_previous_files(restore, current, id, changes));
     if (is_safe) {
       return changes;
     }
@@ -210,27 +220,32 @@ Result<Changes> plan_safe_changes(const RestoredVersions& restore, const DataSna
 }  // namespace
 
 void RestoredVersions::merge_older_copy(const DataSnapshot& current, const DataSnapshot& older) {
-  auto previous_generations = list_generations_by_name(previous);
   std::set<std::string> names;
-  for (const auto& [name, generations] : list_generations_by_name(current)) {
-    if (generations == previous_generations[name]) {
-      names.insert(name);
-      previous.datasets[get_dataset_key(name)] = older.get_dataset(name);
+  std::ignore = current.visit_versions("", [&](const VersionRecord& version) {
+    names.insert(version.name());
+    return Status{};
+  });
+  CatalogState state = previous.state;
+  for (const std::string& name : names) {
+    if (list_generations(current, name) != list_generations(previous, name)) {
+      continue;
     }
-  }
-  std::erase_if(previous.retired_versions,
-                [&](const auto& entry) { return names.contains(entry.second.name()); });
-  for (const auto& [key, version] : older.retired_versions) {
-    if (names.contains(version.name())) {
-      previous.retired_versions[key] = version;
+    std::vector<WatchEvent> events;
+    for (const CatalogState::Entry& entry : list_dataset_entries(previous.state, name)) {
+      events.push_back({{entry->key}, /*is_deleted=*/true});
     }
+    for (const CatalogState::Entry& entry : list_dataset_entries(older.state, name)) {
+      events.push_back({*entry});
+    }
+    state.apply_events(std::move(events), state.get_revision());
   }
+  previous = DataSnapshot(std::move(state), previous);
 }
 
 Result<Transaction> RestoredVersions::build_transaction(const DataSnapshot& current,
-                                                        const std::string& uuid) const {
+                                                        const DatasetId& id) const {
   Transaction transaction;
-  NEARCUT_ASSIGN_OR_RETURN(const Changes changes, plan_safe_changes(*this, current, uuid));
+  NEARCUT_ASSIGN_OR_RETURN(const Changes changes, plan_safe_changes(*this, current, id));
   std::size_t byte_count = 0;
   for (const auto& [key, record] : changes) {
     if (transaction.conditions.size() == kMaxRecordCount || byte_count >= kMaxTransactionBytes) {
@@ -241,8 +256,8 @@ Result<Transaction> RestoredVersions::build_transaction(const DataSnapshot& curr
       transaction.deleted_keys.push_back(key);
       continue;
     }
-    if (current.datasets.contains(key)) {
-      DatasetRecord dataset = current.datasets.at(key);
+    if (key == get_dataset_key(id.name)) {
+      DatasetRecord dataset = current.get_dataset(id.name);
       *dataset.mutable_latest() = *record;
       transaction.puts.push_back({key, dataset.SerializeAsString()});
     } else {

@@ -9,14 +9,21 @@
 
 namespace nearcut {
 
+struct DatasetId {
+  std::string name;
+  std::string uuid;
+
+  auto operator<=>(const DatasetId&) const = default;
+};
+
 struct RestoredVersions {
-  /// Returns the next changes of the restored records of dataset `uuid`, or an empty transaction:
+  /// Returns the next changes of the restored records of dataset `id`, or an empty transaction:
   /// - An extended version whose files have outlasted its successor is read from them again.
   /// - A version that `previous` has only as a prefix gets the blobs of that prefix.
   /// - A version that has expired in `previous`, and that only the restore's tag keeps, is deleted.
   /// No change lets garbage collection delete a file that `previous` needs.
   [[nodiscard]] Result<Transaction> build_transaction(const DataSnapshot& current,
-                                                      const std::string& uuid) const;
+                                                      const DatasetId& id) const;
 
   /// Takes from `older` each dataset that has the same versions in `previous` as in `current`, as
   /// after an earlier restore of the same backup. `older` must have followed the backup too.

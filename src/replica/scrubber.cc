@@ -9,6 +9,7 @@
 namespace nearcut {
 namespace {
 
+constexpr std::size_t kMaxRememberedGenerationCount = 32'768;
 constexpr std::string_view kProgressFile = "scrub-progress-v2";
 /// The releases that wrote this file scrubbed the page cache, and left damaged replicas after
 /// moves.
@@ -113,8 +114,8 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
 Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_index,
                              const std::stop_token& stop_token) {
   const PlacementMap& map = *snapshot.placement;
-  std::set<std::string> blob_ids = snapshot.list_committed_blob_ids();
-  std::erase_if(blob_ids, [&](const auto& id) { return map.get_group_index(id) != group_index; });
+  const std::set<std::string> blob_ids = snapshot.list_committed_blob_ids(
+      [&](const std::string& id) { return map.get_group_index(id) == group_index; });
   for (const std::string& blob_id : blob_ids) {
     node_.blobs.get_local_store().evict_cached_pages(blob_id);
   }
@@ -122,11 +123,16 @@ Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_ind
   Status metadata_status = node_.blobs.replicate_blobs(blob_ids);
   // Versions share most of their shards.
   SegmentTimes scrubbed_times;
-  for (const VersionRecord* version : snapshot.list_versions()) {
-    const auto dataset = node_.load_version(*version);
+  std::string previous_name;
+  const auto scrub_version = [&](const VersionRecord& version) -> Status {
+    if (std::exchange(previous_name, version.name()) != version.name() &&
+        scrubbed_times.size() > kMaxRememberedGenerationCount) {
+      scrubbed_times.clear();
+    }
+    const auto dataset = node_.load_version(version);
     if (!dataset) {
       metadata_status = tl::make_unexpected(dataset.error());
-      continue;
+      return {};
     }
     for (const TimeExtent& extent : (*dataset)->extents) {
       NEARCUT_RETURN_IF_ERROR(
@@ -136,7 +142,9 @@ Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_ind
           }));
     }
     add_segment_times(**dataset, scrubbed_times);
-  }
+    return {};
+  };
+  NEARCUT_RETURN_IF_ERROR(snapshot.visit_versions("", scrub_version));
   return metadata_status;
 }
 
@@ -153,9 +161,13 @@ Status Scrubber::scrub_shard(const ShardDescriptor& shard, const std::stop_token
 Status Scrubber::scrub_unassigned_shards(const std::string& uuid,
                                          const std::stop_token& stop_token) {
   const DiskClientScope disk_client({IoClass::background});
-  NEARCUT_ASSIGN_OR_RETURN(auto is_assigned, load_assignment(uuid));
+  // Loading it searches the whole catalog, and most directories of small datasets have no shard.
+  std::function<bool(const ShardKey&)> is_assigned;
   const auto scrub_file = [&](const ShardKey& key) -> Status {
     NEARCUT_RETURN_IF_ERROR(check_running(stop_token));
+    if (!is_assigned) {
+      NEARCUT_ASSIGN_OR_RETURN(is_assigned, load_assignment(uuid));
+    }
     if (is_assigned(key)) {
       return {};
     }
@@ -184,12 +196,14 @@ Result<std::function<bool(const ShardKey&)>> Scrubber::load_assignment(
   const auto snapshot = node_.catalog.get_snapshot();
   std::shared_ptr<const Dataset> dataset;
   SegmentTimes segment_times;
-  for (const VersionRecord* version : snapshot->list_versions()) {
-    if (version->uuid() == uuid) {
-      NEARCUT_ASSIGN_OR_RETURN(dataset, node_.load_version(*version));
-      add_segment_times(*dataset, segment_times);
-    }
-  }
+  NEARCUT_RETURN_IF_ERROR(
+      snapshot->search_versions(uuid, [&](const VersionRecord& version) -> Status {
+        if (version.uuid() == uuid) {
+          NEARCUT_ASSIGN_OR_RETURN(dataset, node_.load_version(version));
+          add_segment_times(*dataset, segment_times);
+        }
+        return {};
+      }));
   return [this, map = snapshot->placement, dataset,
           times = std::move(segment_times)](const ShardKey& key) {
     return includes_shard(times, key) &&

@@ -262,28 +262,33 @@ void ShardRepairer::log_defects_if_due() {
 Result<std::optional<CorruptShard>> ShardRepairer::find_shard(const DataSnapshot& snapshot,
                                                               const ShardKey& key) {
   Status metadata_status;
-  for (const VersionRecord* version : snapshot.list_versions()) {
-    if (version->uuid() != key.dataset_uuid) {
-      continue;
-    }
-    const auto result = load_version_(*version);
-    if (!result) {
-      metadata_status = tl::make_unexpected(result.error());
-      continue;
-    }
-    const Dataset& dataset = **result;
-    for (const TimeExtent& extent : dataset.extents) {
-      if (extent.generation == key.generation &&
-          get_segment_times(dataset, extent).contains(key.position.time) &&
-          key.variable_index < dataset.variables.size() &&
-          find_stored_type(dataset, extent, key.variable_index)) {
-        return CorruptShard{describe_shard(dataset, key.variable_index, key.position, extent),
-                            *result};
-      }
-    }
+  std::optional<CorruptShard> shard;
+  std::ignore =
+      snapshot.search_versions(key.dataset_uuid, [&](const VersionRecord& version) -> Status {
+        if (shard || version.uuid() != key.dataset_uuid) {
+          return {};
+        }
+        const auto result = load_version_(version);
+        if (!result) {
+          metadata_status = tl::make_unexpected(result.error());
+          return {};
+        }
+        const Dataset& dataset = **result;
+        for (const TimeExtent& extent : dataset.extents) {
+          if (extent.generation == key.generation &&
+              get_segment_times(dataset, extent).contains(key.position.time) &&
+              key.variable_index < dataset.variables.size() &&
+              find_stored_type(dataset, extent, key.variable_index)) {
+            shard = {describe_shard(dataset, key.variable_index, key.position, extent), *result};
+            break;
+          }
+        }
+        return {};
+      });
+  if (!shard) {
+    NEARCUT_RETURN_IF_ERROR(metadata_status);
   }
-  NEARCUT_RETURN_IF_ERROR(metadata_status);
-  return std::nullopt;
+  return shard;
 }
 
 void ShardRepairer::load_corrupt_keys() {

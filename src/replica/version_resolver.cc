@@ -24,11 +24,12 @@ std::int64_t get_last_time_index(const VersionRecord& record) {
 tl::unexpected<Error> make_unknown_dataset_error(const DataSnapshot& snapshot,
                                                  const std::string& name) {
   std::vector<std::string> names;
-  for (const auto& [key, dataset] : snapshot.datasets) {
+  snapshot.visit_datasets([&](const DatasetRecord& dataset) {
     if (dataset.has_latest() && dataset.allowed_users().empty()) {
       names.push_back(dataset.latest().name());
     }
-  }
+    return names.size() <= kMaxListedDatasetCount;
+  });
   if (names.size() > kMaxListedDatasetCount) {
     names.resize(kMaxListedDatasetCount);
     names.emplace_back("...");
@@ -150,11 +151,15 @@ void VersionResolver::add_to_cache(CacheEntry entry) {
   cache_.push_front(std::move(entry));
 }
 
+bool has_dataset_access(const DatasetRecord& record, const User& user) {
+  const auto& allowed_users = record.allowed_users();
+  return allowed_users.empty() || user.has_role(Role::admin) ||
+         std::find(allowed_users.begin(), allowed_users.end(), user.name) != allowed_users.end();
+}
+
 Status check_dataset_access(const DataSnapshot& snapshot, const std::string& name,
                             const User& user) {
-  const auto& allowed_users = snapshot.get_dataset(name).allowed_users();
-  if (allowed_users.empty() || user.has_role(Role::admin) ||
-      std::find(allowed_users.begin(), allowed_users.end(), user.name) != allowed_users.end()) {
+  if (has_dataset_access(snapshot.get_dataset(name), user)) {
     return {};
   }
   return make_error(ErrorCode::permission_denied,

@@ -89,6 +89,8 @@ class VersionResolver {
 [[nodiscard]] tl::unexpected<Error> make_unknown_dataset_error(const DataSnapshot& snapshot,
                                                                const std::string& name);
 
+[[nodiscard]] bool has_dataset_access(const DatasetRecord& record, const User& user);
+
 /// Returns ErrorCode::permission_denied if dataset `name` is restricted to other users.
 [[nodiscard]] Status check_dataset_access(const DataSnapshot& snapshot, const std::string& name,
                                           const User& user);

@@ -1,34 +1,23 @@
 #include "service/catalog_memory.h"
 
 #include <algorithm>
+#include <array>
 
 #include "memory/mapping_pool.h"
+#include "service/memory.h"
 
 namespace nearcut {
 namespace {
 
-// Measured; see journal/design/catalog-cache.md.
-constexpr std::size_t kBytesPerEntry = 4 * kKibibyte;
-constexpr std::size_t kBytesPerStoredByte = 24;
-/// The catalog may take this fraction of a node's memory.
-constexpr std::size_t kMemoryDivisor = 2;
-/// Restores of versions may exceed the limit by this fraction of it.
-constexpr std::size_t kRestoreMarginDivisor = 16;
-
-std::size_t estimate_entry_bytes(const auto& entry) {
-  return kBytesPerEntry + kBytesPerStoredByte * (entry.key.size() + entry.value.size());
-}
+/// The sixteenths of the shared memory that the catalog may fill, by CatalogGrowth.
+constexpr std::array<std::size_t, 3> kLimitSixteenths{13, 14, 16};
 
 }  // namespace
 
-std::size_t estimate_catalog_bytes(const std::vector<CatalogCache::Entry>& entries) {
-  std::size_t bytes = 0;
-  for (const CatalogCache::Entry& entry : entries) {
-    if (!entry->key.starts_with(kMembershipPrefix)) {
-      bytes += estimate_entry_bytes(*entry);
-    }
-  }
-  return bytes;
+std::size_t compute_catalog_limit(NodeRole role, std::uint64_t memory_bytes, CatalogGrowth growth) {
+  return compute_memory_layout(role, std::max<std::uint64_t>(memory_bytes, kMinNodeMemoryBytes))
+             .block_cache_bytes /
+         16 * kLimitSixteenths[static_cast<std::size_t>(growth)];
 }
 
 std::size_t count_stored_bytes(const std::vector<CatalogCache::Entry>& entries) {
@@ -41,7 +30,7 @@ std::size_t count_stored_bytes(const std::vector<CatalogCache::Entry>& entries) 
 
 void reserve_catalog_memory(CatalogCache& catalog, std::size_t shared_bytes) {
   const auto update_limit = [&catalog, shared_bytes] {
-    const std::size_t bytes = estimate_catalog_bytes(catalog.list_entries(kCatalogPrefix));
+    const std::size_t bytes = catalog.get_state().estimate_memory_bytes();
     get_mapping_pool().set_cache_limit(shared_bytes - std::min(bytes, shared_bytes));
   };
   update_limit();
@@ -49,19 +38,21 @@ void reserve_catalog_memory(CatalogCache& catalog, std::size_t shared_bytes) {
 }
 
 bool CatalogCapacity::is_half_full() const {
-  const std::size_t bytes = estimate_catalog_bytes(cache.list_entries(kCatalogPrefix));
+  const std::size_t bytes = cache.get_state().estimate_memory_bytes();
   return std::ranges::any_of(*membership.get_members(), [&](const Member& member) {
-    return 2 * bytes > member.memory_bytes / kMemoryDivisor;
+    return 2 * bytes >
+           compute_catalog_limit(member.role, member.memory_bytes, CatalogGrowth::ordinary);
   });
 }
 
-Status CatalogCapacity::check_transaction(const Transaction& transaction, bool is_restore) const {
+Status CatalogCapacity::check_transaction(const Transaction& transaction,
+                                          CatalogGrowth growth) const {
   std::size_t added_bytes = 0;
   std::size_t replaced_bytes = 0;
   for (const Transaction::Put& put : transaction.puts) {
-    added_bytes += estimate_entry_bytes(put);
+    added_bytes += put.key.size() + put.value.size();
     if (const CatalogCache::Entry entry = cache.find_entry(put.key)) {
-      replaced_bytes += estimate_entry_bytes(*entry);
+      replaced_bytes += entry->key.size() + entry->value.size();
     }
   }
   const auto members = membership.get_members();
@@ -69,10 +60,11 @@ Status CatalogCapacity::check_transaction(const Transaction& transaction, bool i
     return {};
   }
   const Member& smallest = *std::ranges::min_element(*members, {}, &Member::memory_bytes);
-  const std::size_t limit_bytes = smallest.memory_bytes / kMemoryDivisor;
+  const std::size_t limit_bytes =
+      compute_catalog_limit(smallest.role, smallest.memory_bytes, growth);
   const std::size_t required_bytes =
-      estimate_catalog_bytes(cache.list_entries(kCatalogPrefix)) + added_bytes - replaced_bytes;
-  if (required_bytes > limit_bytes + (is_restore ? limit_bytes / kRestoreMarginDivisor : 0)) {
+      cache.get_state().estimate_memory_bytes() + added_bytes - replaced_bytes;
+  if (required_bytes > limit_bytes) {
     return make_error(ErrorCode::resource_exhausted,
                       "the catalog is full: caching it takes required_bytes={} on each node, and "
                       "node '{}' has limit_bytes={}; raise its `memory`, purge datasets, or wait "

@@ -7,7 +7,6 @@ from harness.cluster import start_cluster
 from harness.source_files import write_source_file
 
 
-@pytest.mark.xfail(reason="VU2: each append keeps a suffix record for a day", raises=AssertionError)
 def test_appends_do_not_fill_a_nearly_full_catalog(tmp_path):
     user_names = [f"u{index:030}" for index in range(250)]
     with start_cluster(2, 1, memory="64MiB") as cluster:

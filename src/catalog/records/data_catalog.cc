@@ -3,6 +3,7 @@
 #include "catalog/records/catalog_format.h"
 #include "net/handshake.h"
 
+#include <algorithm>
 #include <chrono>
 
 namespace nearcut {
@@ -14,6 +15,8 @@ constexpr std::string_view kRetiredVersionKind = "retired";
 constexpr std::string_view kIngestKind = "ingests";
 constexpr std::string_view kPinnedBlobKind = "blobs";
 constexpr int kMaxTransactionTryCount = 32;
+/// The current snapshot is replaced by a copy once it keeps more parsed records than this.
+constexpr std::size_t kMaxKeptRecordCount = 1024;
 
 std::string make_key(std::string_view kind, std::string_view name) {
   return fmt::format("{}{}/{}", kDataPrefix, kind, name);
@@ -28,37 +31,28 @@ bool is_known_format_key(const std::string& key) {
   return false;
 }
 
-/// Returns false for a malformed or unknown record.
-bool add_record(const KeyValue& entry, const DataSnapshot& previous, DataSnapshot& snapshot) {
-  const std::string_view path = std::string_view(entry.key).substr(kDataPrefix.size());
-  const std::string_view kind = path.substr(0, path.find('/'));
-  snapshot.key_revisions[entry.key] = entry.mod_revision;
-  if (kind == kDatasetKind) {
-    return snapshot.datasets[entry.key].ParseFromString(entry.value);
-  }
-  if (kind == kRetiredVersionKind) {
-    return snapshot.retired_versions[entry.key].ParseFromString(entry.value);
-  }
-  if (kind == kIngestKind) {
-    return snapshot.ingests[entry.key].ParseFromString(entry.value);
-  }
-  if (kind == kPinnedBlobKind) {
-    snapshot.pinned_blob_ids.emplace_back(path.substr(path.find('/') + 1));
-    return true;
-  }
-  if (kind != kPlacementKind) {
-    return is_known_format_key(entry.key);
-  }
-  if (previous.status && previous.require_unchanged(entry.key).mod_revision == entry.mod_revision) {
-    snapshot.placement = previous.placement;
-    return true;
-  }
-  Result<PlacementMap> map = parse_placement_map(entry.value);
-  if (!map) {
-    return false;
-  }
-  snapshot.placement = std::make_shared<PlacementMap>(*std::move(map));
-  return true;
+/// Passes each record below `prefix` whose encoding contains `text` to `visitor`, until its first
+/// error. Skips malformed ones.
+template <typename Record>
+Status visit_records(const CatalogState& state, const std::string& prefix, std::string_view text,
+                     const std::function<Status(const Record&)>& visitor) {
+  Status status;
+  Record record;
+  state.visit_entries({prefix}, [&](const CatalogState::Entry& entry) {
+    if (entry->value.find(text) != std::string::npos && record.ParseFromString(entry->value)) {
+      status = visitor(record);
+    }
+    return status.has_value();
+  });
+  return status;
+}
+
+Status visit_latest_versions(const CatalogState& state, std::string_view text,
+                             const DataSnapshot::VersionVisitor& visitor) {
+  return visit_records<DatasetRecord>(
+      state, get_dataset_key(""), text, [&](const DatasetRecord& record) {
+        return record.has_latest() ? visitor(record.latest()) : Status{};
+      });
 }
 
 }  // namespace
@@ -77,6 +71,10 @@ std::string get_retired_version_key(const VersionRecord& version) {
   return make_key(kRetiredVersionKind, fmt::format("{}/{:012}", version.name(), version.version()));
 }
 
+std::string get_retired_version_prefix(std::string_view name) {
+  return make_key(kRetiredVersionKind, name.empty() ? "" : fmt::format("{}/", name));
+}
+
 std::string get_ingest_key(std::string_view request_hash) {
   return make_key(kIngestKind, request_hash);
 }
@@ -89,9 +87,138 @@ std::int64_t get_record_time() {
   return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
 }
 
+DataSnapshot::DataSnapshot(CatalogState catalog_state)
+    : DataSnapshot(std::move(catalog_state), DataSnapshot()) {}
+
+DataSnapshot::DataSnapshot(CatalogState catalog_state, const DataSnapshot& previous)
+    : DataSnapshot(previous) {
+  state = std::move(catalog_state);
+  state.visit_changes(previous.state, kDataPrefix,
+                      [this](const KeyValue* before, const KeyValue* after) {
+                        const std::string& key = (after != nullptr ? after : before)->key;
+                        if (apply_change(key, after)) {
+                          malformed_keys_.erase(key);
+                        } else {
+                          malformed_keys_.insert(key);
+                        }
+                        return true;
+                      });
+  status = malformed_keys_.empty()
+               ? Status{}
+               : make_error(ErrorCode::data_loss, "catalog record '{}' is malformed or unknown",
+                            *malformed_keys_.rbegin());
+}
+
+/// `entry` is null for a deleted key. Returns false for a malformed or unknown record.
+bool DataSnapshot::apply_change(const std::string& key, const KeyValue* entry) {
+  const std::string_view path = std::string_view(key).substr(kDataPrefix.size());
+  const std::string_view kind = path.substr(0, path.find('/'));
+  const std::string name(path.substr(path.find('/') + 1));
+  if (entry == nullptr) {
+    ingests.erase(key);
+    if (kind == kPinnedBlobKind) {
+      pinned_blob_ids.erase(name);
+    } else if (kind == kPlacementKind) {
+      placement = std::make_shared<PlacementMap>();
+    }
+    return true;
+  }
+  if (kind == kDatasetKind) {
+    return DatasetRecord().ParseFromString(entry->value);
+  }
+  if (kind == kRetiredVersionKind) {
+    return VersionRecord().ParseFromString(entry->value);
+  }
+  if (kind == kIngestKind) {
+    return ingests[key].ParseFromString(entry->value);
+  }
+  if (kind == kPinnedBlobKind) {
+    pinned_blob_ids.insert(name);
+    return true;
+  }
+  if (kind != kPlacementKind) {
+    return is_known_format_key(key);
+  }
+  const Result<PlacementMap> map = parse_placement_map(entry->value);
+  placement = std::make_shared<PlacementMap>(map.value_or(PlacementMap{}));
+  return map.has_value();
+}
+
+DataSnapshot::KeptRecords& DataSnapshot::KeptRecords::operator=(const KeptRecords& /*other*/) {
+  datasets.clear();
+  retired_versions.clear();
+  count = 0;
+  return *this;
+}
+
 const DatasetRecord& DataSnapshot::get_dataset(std::string_view name) const {
-  const auto entry = datasets.find(get_dataset_key(name));
-  return entry == datasets.end() ? DatasetRecord::default_instance() : entry->second;
+  const std::lock_guard lock(kept_.mutex);
+  const auto [position, is_new] = kept_.datasets.try_emplace(std::string(name));
+  if (is_new) {
+    ++kept_.count;
+    if (const CatalogState::Entry entry = state.find_entry(get_dataset_key(name))) {
+      position->second.ParseFromString(entry->value);
+    }
+  }
+  return position->second;
+}
+
+std::vector<const VersionRecord*> DataSnapshot::list_versions(std::string_view name) const {
+  std::vector<const VersionRecord*> versions;
+  if (const DatasetRecord& dataset = get_dataset(name); dataset.has_latest()) {
+    versions.push_back(&dataset.latest());
+  }
+  const std::lock_guard lock(kept_.mutex);
+  const auto [position, is_new] = kept_.retired_versions.try_emplace(std::string(name));
+  std::vector<VersionRecord>& retired_versions = position->second;
+  if (is_new && !name.empty()) {
+    // The numbers in the keys have leading zeros, and those of suffix records a minus sign.
+    std::ignore = visit_records<VersionRecord>(state, get_retired_version_prefix(name) + '0', "",
+                                               [&](const VersionRecord& version) {
+                                                 retired_versions.push_back(version);
+                                                 return Status{};
+                                               });
+    kept_.count += retired_versions.size();
+  }
+  for (const VersionRecord& version : retired_versions) {
+    versions.push_back(&version);
+  }
+  return versions;
+}
+
+std::size_t DataSnapshot::count_kept_records() const {
+  const std::lock_guard lock(kept_.mutex);
+  return kept_.count;
+}
+
+bool DataSnapshot::visit_datasets(const std::function<bool(const DatasetRecord&)>& visitor) const {
+  return visit_records<DatasetRecord>(state, get_dataset_key(""), "",
+                                      [&](const DatasetRecord& record) {
+                                        return visitor(record) ? Status{}
+                                                               : tl::make_unexpected(Error{});
+                                      })
+      .has_value();
+}
+
+Status DataSnapshot::visit_retired_versions(std::string_view name,
+                                            const VersionVisitor& visitor) const {
+  return visit_records(state, get_retired_version_prefix(name), "", visitor);
+}
+
+Status DataSnapshot::visit_versions(std::string_view name, const VersionVisitor& visitor) const {
+  if (name.empty()) {
+    return search_versions("", visitor);
+  }
+  const CatalogState::Entry entry = state.find_entry(get_dataset_key(name));
+  if (DatasetRecord record; entry && record.ParseFromString(entry->value) && record.has_latest()) {
+    NEARCUT_RETURN_IF_ERROR(visitor(record.latest()));
+  }
+  return visit_retired_versions(name, visitor);
+}
+
+Status DataSnapshot::search_versions(std::string_view id, const VersionVisitor& visitor) const {
+  NEARCUT_RETURN_IF_ERROR(visit_latest_versions(state, id, visitor));
+  return visit_records(state, get_retired_version_prefix(""), id, visitor);
 }
 
 Result<std::pair<std::string, IngestRecord>> DataSnapshot::find_ingest(
@@ -108,44 +235,28 @@ Result<std::pair<std::string, IngestRecord>> DataSnapshot::find_ingest(
       generation);
 }
 
-std::vector<const VersionRecord*> DataSnapshot::list_versions() const {
-  std::vector<const VersionRecord*> versions;
-  for (const auto& [key, dataset] : datasets) {
-    if (dataset.has_latest()) {
-      versions.push_back(&dataset.latest());
-    }
-  }
-  for (const auto& [key, version] : retired_versions) {
-    versions.push_back(&version);
-  }
-  return versions;
-}
-
-std::set<std::string> DataSnapshot::list_committed_blob_ids() const {
-  std::set<std::string> ids(pinned_blob_ids.begin(), pinned_blob_ids.end());
-  for (const VersionRecord* version : list_versions()) {
-    ids.insert(version->blob_ids().begin(), version->blob_ids().end());
-  }
+std::set<std::string> DataSnapshot::list_committed_blob_ids(
+    const std::function<bool(const std::string&)>& is_selected) const {
+  std::set<std::string> ids;
+  std::ranges::copy_if(pinned_blob_ids, std::inserter(ids, ids.end()), is_selected);
+  std::ignore = visit_versions("", [&](const VersionRecord& version) {
+    std::ranges::copy_if(version.blob_ids(), std::inserter(ids, ids.end()), is_selected);
+    return Status{};
+  });
   return ids;
 }
 
 Transaction::Condition DataSnapshot::require_unchanged(const std::string& key) const {
-  const auto entry = key_revisions.find(key);
-  return {key, entry == key_revisions.end() ? 0 : entry->second};
+  const CatalogState::Entry entry = state.find_entry(key);
+  return {key, entry ? entry->mod_revision : 0};
 }
 
 std::shared_ptr<const DataSnapshot> DataCatalog::get_snapshot() const {
   const std::lock_guard lock(mutex_);
   const CatalogState earlier = std::exchange(state_, cache_.get_state());
-  if (state_.has_changes(earlier, kDataPrefix)) {
-    auto snapshot = std::make_shared<DataSnapshot>();
-    for (const CatalogCache::Entry& entry : state_.list_entries(kDataPrefix)) {
-      if (!add_record(*entry, *snapshot_, *snapshot)) {
-        snapshot->status = make_error(ErrorCode::data_loss,
-                                      "catalog record '{}' is malformed or unknown", entry->key);
-      }
-    }
-    snapshot_ = std::move(snapshot);
+  if (state_.has_changes(earlier, kDataPrefix) ||
+      snapshot_->count_kept_records() > kMaxKeptRecordCount) {
+    snapshot_ = std::make_shared<DataSnapshot>(state_, *snapshot_);
   }
   return snapshot_;
 }

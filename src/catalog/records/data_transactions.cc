@@ -137,14 +137,16 @@ IngestPlan plan_change_attempt(const VersionRecord& base_record, const Dataset& 
   return plan;
 }
 
-const VersionRecord* find_committed_version(const DataSnapshot& snapshot,
-                                            std::string_view generation) {
-  for (const VersionRecord* version : snapshot.list_versions()) {
-    if (version->generation() == generation) {
-      return version;
-    }
+std::int64_t find_committed_version(const DataSnapshot& snapshot, std::string_view generation) {
+  std::int64_t number = 0;
+  // A commit ends its attempt, so an open one needs no search.
+  if (!snapshot.find_ingest(generation)) {
+    std::ignore = snapshot.search_versions(generation, [&](const VersionRecord& version) {
+      number = number == 0 && version.generation() == generation ? version.version() : number;
+      return Status{};
+    });
   }
-  return nullptr;
+  return number;
 }
 
 tl::unexpected<Error> make_changed_dataset_error(std::string_view name, std::int64_t base_version) {
@@ -191,7 +193,7 @@ Result<PlannedWrite> plan_attempt_opening(const DataSnapshot& snapshot, const st
 Result<Transaction> build_commit_transaction(const DataSnapshot& snapshot,
                                              std::string_view generation,
                                              std::int64_t verified_epoch, std::int64_t now) {
-  if (find_committed_version(snapshot, generation) != nullptr ||
+  if (find_committed_version(snapshot, generation) != 0 ||
       snapshot.placement->epoch != verified_epoch) {
     return Transaction{};
   }

@@ -48,9 +48,9 @@ struct Retirement {
                                              const DatasetChange& change,
                                              const std::string& generation);
 
-/// Returns the version that attempt `generation` committed, or null.
-[[nodiscard]] const VersionRecord* find_committed_version(const DataSnapshot& snapshot,
-                                                          std::string_view generation);
+/// Returns the version that attempt `generation` committed, or 0.
+[[nodiscard]] std::int64_t find_committed_version(const DataSnapshot& snapshot,
+                                                  std::string_view generation);
 
 [[nodiscard]] tl::unexpected<Error> make_changed_dataset_error(std::string_view name,
                                                                std::int64_t base_version);

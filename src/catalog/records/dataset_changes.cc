@@ -98,10 +98,9 @@ Status check_version_owner(const DataSnapshot& snapshot, const VersionRecord& ve
 
 std::vector<const VersionRecord*> list_readable_versions(const DataSnapshot& snapshot,
                                                          std::string_view name) {
-  std::vector<const VersionRecord*> versions = snapshot.list_versions();
+  std::vector<const VersionRecord*> versions = snapshot.list_versions(name);
   std::erase_if(versions, [&](const VersionRecord* version) {
-    return version->name() != name || is_suffix_record(*version) ||
-           is_version_purged(snapshot, *version);
+    return is_version_purged(snapshot, *version);
   });
   std::ranges::sort(versions, {}, &VersionRecord::version);
   return versions;

@@ -210,13 +210,14 @@ class CommitTransactionTest : public ::testing::Test {
     const Dataset base = make_daily_dataset(10);
     *dataset_.mutable_latest() = plan_ingest_attempt(base).record.version();
     dataset_.set_last_version(1);
-    snapshot_.ingests["ingest"] = plan_append(plan_ingest_attempt(base), 1, "second").record;
-    snapshot_.key_revisions = {
-        {get_dataset_key("sst"), 5}, {get_placement_key(), 6}, {"ingest", 7}};
+    put_record(snapshot_, get_dataset_key("sst"), dataset_, 5);
+    put_record(snapshot_, get_ingest_key("a"),
+               plan_append(plan_ingest_attempt(base), 1, "second").record, 7);
+    snapshot_.state.put_entries({{get_placement_key(), "", 6}}, 7);
   }
 
   DataSnapshot snapshot_;
-  DatasetRecord& dataset_ = snapshot_.datasets[get_dataset_key("sst")];
+  DatasetRecord dataset_;
 };
 
 TEST_F(CommitTransactionTest, ComparesTheDatasetTheMapAndTheIngestRecord) {
@@ -229,7 +230,7 @@ TEST_F(CommitTransactionTest, ComparesTheDatasetTheMapAndTheIngestRecord) {
   EXPECT_THAT(revisions, ElementsAre(5, 6, 7));
   ASSERT_EQ(transaction.puts.size(), 2U);
   EXPECT_EQ(transaction.puts[0].key, get_retired_version_key(dataset_.latest()));
-  EXPECT_THAT(transaction.deleted_keys, ElementsAre("ingest"));
+  EXPECT_THAT(transaction.deleted_keys, ElementsAre(get_ingest_key("a")));
 }
 
 TEST_F(CommitTransactionTest, WritesNothingForAnotherEpochOrACommittedAttempt) {
@@ -246,13 +247,14 @@ TEST_F(CommitTransactionTest, RefusesAnAbortedAttempt) {
 TEST_F(CommitTransactionTest, RefusesToReplaceAVersionThatIsNewerThanTheAttempt) {
   Dataset replacement = make_daily_dataset(1);
   replacement.extents.back().generation = "second";
-  snapshot_.ingests["ingest"] = plan_ingest_attempt(replacement).record;
+  snapshot_.ingests[get_ingest_key("a")] = plan_ingest_attempt(replacement).record;
 
   EXPECT_FALSE(build_commit_transaction(snapshot_, "second", 1, 0));
 }
 
 TEST_F(CommitTransactionTest, RefusesAnAppendToADeletedDataset) {
   dataset_.clear_latest();
+  put_record(snapshot_, get_dataset_key("sst"), dataset_, 8);
 
   EXPECT_FALSE(build_commit_transaction(snapshot_, "second", 1, 0));
 }

@@ -160,12 +160,12 @@ bool is_version_retained(const DataSnapshot& snapshot, const VersionRecord& reti
     return false;
   }
   return !retired.tags().empty() ||
-         std::ranges::any_of(snapshot.list_versions(), [&](const VersionRecord* other) {
-           return (std::ranges::count(other->retained_versions(), retired.version()) > 0 ||
-                   (!other->tags().empty() && has_history_of_tag(retired, *other)) ||
-                   has_shards_of_tag(retired, *other)) &&
-                  other->name() == retired.name();
-         });
+         std::ranges::any_of(
+             snapshot.list_versions(retired.name()), [&](const VersionRecord* other) {
+               return std::ranges::count(other->retained_versions(), retired.version()) > 0 ||
+                      (!other->tags().empty() && has_history_of_tag(retired, *other)) ||
+                      has_shards_of_tag(retired, *other);
+             });
 }
 
 std::string format_version_numbers(const std::set<std::int64_t>& numbers) {

@@ -168,14 +168,26 @@ std::string serialize_placement_map(const PlacementMap& map) {
   record.set_epoch(map.epoch);
   std::map<std::string_view, std::uint32_t> node_indices;
   for (const PlacementGroup& group : map.groups) {
+    const auto add_id = [&](const std::string& id) { node_indices[id]; };
+    std::ranges::for_each(group.replicas, add_id);
+    std::ranges::for_each(group.former_replicas, add_id);
+  }
+  // With these, and in sorted order, the indices outlast a move, so nodes get it as a small patch.
+  for (const auto& [id, epoch] : map.excluded_nodes) {
+    node_indices[id];
+  }
+  for (const std::string& id : map.draining_nodes) {
+    node_indices[id];
+  }
+  for (auto& [id, index] : node_indices) {
+    index = record.node_ids_size();
+    record.add_node_ids(std::string(id));
+  }
+  for (const PlacementGroup& group : map.groups) {
     PlacementRecord::Group& encoded = *record.add_groups();
     encoded.set_epoch(group.epoch);
     const auto add_node = [&](const std::string& id) {
-      const auto [entry, is_new] = node_indices.try_emplace(id, record.node_ids_size());
-      if (is_new) {
-        record.add_node_ids(id);
-      }
-      encoded.add_node_indices(entry->second);
+      encoded.add_node_indices(node_indices[id]);
     };
     std::ranges::for_each(group.replicas, add_node);
     std::ranges::for_each(group.former_replicas, add_node);

@@ -1,6 +1,7 @@
 #include "catalog/records/record_removal.h"
 
 #include <algorithm>
+#include <optional>
 #include <regex>
 #include <set>
 
@@ -31,37 +32,37 @@ Transaction::Put make_removal_put(std::string reason, const std::set<std::string
   return {std::move(key), std::move(value)};
 }
 
-std::set<std::string> list_selected_uuids(const DataSnapshot& snapshot,
+std::set<std::string> list_selected_uuids(const DataSnapshot& snapshot, std::string_view name,
                                           const RemovalFilter& filter) {
   std::set<std::string> uuids;
   for (const auto& [key, ingest] : snapshot.ingests) {
-    if (filter.is_aborted(ingest)) {
+    if (ingest.version().name() == name && filter.is_aborted(ingest)) {
       uuids.insert(ingest.version().uuid());
     }
   }
-  for (const auto& [key, version] : snapshot.retired_versions) {
+  std::ignore = snapshot.visit_retired_versions(name, [&](const VersionRecord& version) {
     if (filter.is_expired(version)) {
       uuids.insert(version.uuid());
     }
-  }
+    return Status{};
+  });
   return uuids;
 }
 
-/// Returns the key and the record of the newest version of `uuid` that `filter` keeps, or null.
-std::pair<std::string, const VersionRecord*> find_remaining_version(const DataSnapshot& snapshot,
-                                                                    const std::string& uuid,
-                                                                    const RemovalFilter& filter) {
-  for (const auto& [key, dataset] : snapshot.datasets) {
-    if (dataset.latest().uuid() == uuid) {
-      return {key, &dataset.latest()};
-    }
+/// Returns the key and the record of the newest version of `uuid` that `filter` keeps, if any.
+std::pair<std::string, std::optional<VersionRecord>> find_remaining_version(
+    const DataSnapshot& snapshot, std::string_view name, const std::string& uuid,
+    const RemovalFilter& filter) {
+  if (const VersionRecord& latest = snapshot.get_dataset(name).latest(); latest.uuid() == uuid) {
+    return {get_dataset_key(name), latest};
   }
-  std::pair<std::string, const VersionRecord*> newest;
-  for (const auto& [key, version] : snapshot.retired_versions) {
+  std::pair<std::string, std::optional<VersionRecord>> newest;
+  std::ignore = snapshot.visit_retired_versions(name, [&](const VersionRecord& version) {
     if (version.uuid() == uuid && !filter.is_expired(version)) {
-      newest = {key, &version};
+      newest = {get_retired_version_key(version), version};
     }
-  }
+    return Status{};
+  });
   return newest;
 }
 
@@ -92,18 +93,18 @@ Result<std::set<std::string>> list_version_paths(const VersionRecord& version,
 }
 
 /// No record may end the files of a version that does not expire.
-Status erase_retained_paths(const DataSnapshot& snapshot, const std::string& uuid,
-                            const RemovalFilter& filter, const VersionLoader& load_version,
-                            std::set<std::string>& paths) {
-  for (const auto& [key, version] : snapshot.retired_versions) {
+Status erase_retained_paths(const DataSnapshot& snapshot, std::string_view name,
+                            const std::string& uuid, const RemovalFilter& filter,
+                            const VersionLoader& load_version, std::set<std::string>& paths) {
+  return snapshot.visit_retired_versions(name, [&](const VersionRecord& version) -> Status {
     if (version.uuid() == uuid && !filter.is_expired(version) &&
         is_version_retained(snapshot, version)) {
       NEARCUT_ASSIGN_OR_RETURN(const auto retained_paths,
                                list_version_paths(version, load_version));
       std::erase_if(paths, [&](const std::string& path) { return retained_paths.contains(path); });
     }
-  }
-  return {};
+    return {};
+  });
 }
 
 Status validate_discarded_path(const std::string& path) {
@@ -131,10 +132,11 @@ bool covers_path(std::string_view removed_path, std::string_view path) {
   return path.empty() || path.front() == '/' || path.front() == '-';
 }
 
-Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot, const std::string& uuid,
-                                              const RemovalFilter& filter,
+Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot, std::string_view name,
+                                              const std::string& uuid, const RemovalFilter& filter,
                                               const VersionLoader& load_version, std::int64_t now) {
-  const auto [remaining_key, remaining_version] = find_remaining_version(snapshot, uuid, filter);
+  const auto remaining = find_remaining_version(snapshot, name, uuid, filter);
+  const std::optional<VersionRecord>& remaining_version = remaining.second;
   Transaction transaction;
   std::set<std::string> paths;
   const auto try_remove = [&](const std::string& key, const VersionRecord& version) {
@@ -154,13 +156,13 @@ Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot, cons
     }
   }
   bool has_loaded_version = false;
-  for (const auto& [key, version] : snapshot.retired_versions) {
-    if (!filter.is_expired(version) || !try_remove(key, version)) {
-      continue;
+  const auto remove_if_expired = [&](const VersionRecord& version) -> Status {
+    if (!filter.is_expired(version) || !try_remove(get_retired_version_key(version), version)) {
+      return {};
     }
     reason = fmt::format("version {} of dataset '{}' expired or was purged", version.version(),
                          version.name());
-    if (remaining_version == nullptr) {
+    if (!remaining_version) {
       paths.merge(list_record_paths(version));
       paths.insert("shards/" + uuid);
     } else {
@@ -168,34 +170,37 @@ Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot, cons
       paths.merge(version_paths);
       has_loaded_version = true;
     }
-  }
+    return {};
+  };
+  NEARCUT_RETURN_IF_ERROR(snapshot.visit_retired_versions(name, remove_if_expired));
   if (transaction.deleted_keys.empty()) {
     return transaction;
   }
-  if (remaining_version != nullptr) {
+  if (remaining_version) {
     // The removal of that version will name its paths, so this record can stay small.
     NEARCUT_ASSIGN_OR_RETURN(const auto remaining_paths,
                              has_loaded_version
                                  ? list_version_paths(*remaining_version, load_version)
                                  : list_record_paths(*remaining_version));
     std::erase_if(paths, [&](const std::string& path) { return remaining_paths.contains(path); });
-    transaction.conditions.push_back(snapshot.require_unchanged(remaining_key));
+    transaction.conditions.push_back(snapshot.require_unchanged(remaining.first));
   }
   if (has_loaded_version) {
-    NEARCUT_RETURN_IF_ERROR(erase_retained_paths(snapshot, uuid, filter, load_version, paths));
+    NEARCUT_RETURN_IF_ERROR(
+        erase_retained_paths(snapshot, name, uuid, filter, load_version, paths));
   }
   transaction.puts.push_back(make_removal_put(std::move(reason), paths, now));
   return transaction;
 }
 
-Status remove_records(DataCatalog& catalog, const RemovalFilter& filter,
+Status remove_records(DataCatalog& catalog, std::string_view name, const RemovalFilter& filter,
                       const VersionLoader& load_version) {
   Status last_failure;
-  for (const std::string& uuid : list_selected_uuids(*catalog.get_snapshot(), filter)) {
+  for (const std::string& uuid : list_selected_uuids(*catalog.get_snapshot(), name, filter)) {
     bool is_finished = false;
     const auto build = [&](const DataSnapshot& snapshot) {
       const Result<Transaction> transaction =
-          build_removal_transaction(snapshot, uuid, filter, load_version, get_record_time());
+          build_removal_transaction(snapshot, name, uuid, filter, load_version, get_record_time());
       if (!transaction) {
         last_failure = tl::make_unexpected(transaction.error());
       }

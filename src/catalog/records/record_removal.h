@@ -34,18 +34,16 @@ using VersionLoader = std::function<Result<std::shared_ptr<const Dataset>>(const
 /// dataset, or a generation "G-SUFFIX" that attempt G derived.
 [[nodiscard]] bool covers_path(std::string_view removed_path, std::string_view path);
 
-/// Removes selected records of dataset `uuid`, as many as one transaction holds. `load_version` is
-/// called only if a version of `uuid` remains.
-[[nodiscard]] Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot,
-                                                            const std::string& uuid,
-                                                            const RemovalFilter& filter,
-                                                            const VersionLoader& load_version,
-                                                            std::int64_t now);
+/// Removes selected records of dataset `uuid`, which has `name`, as many as one transaction holds.
+/// `load_version` is called only if a version of `uuid` remains.
+[[nodiscard]] Result<Transaction> build_removal_transaction(
+    const DataSnapshot& snapshot, std::string_view name, const std::string& uuid,
+    const RemovalFilter& filter, const VersionLoader& load_version, std::int64_t now);
 
-/// Removes the selected ingest attempts and retired versions. Needs etcd only if there are any. A
-/// dataset whose metadata cannot be loaded does not stop the others.
-[[nodiscard]] Status remove_records(DataCatalog& catalog, const RemovalFilter& filter,
-                                    const VersionLoader& load_version);
+/// Removes the selected ingest attempts and retired versions of dataset `name`. Needs etcd only if
+/// there are any. A uuid whose metadata cannot be loaded does not stop the others.
+[[nodiscard]] Status remove_records(DataCatalog& catalog, std::string_view name,
+                                    const RemovalFilter& filter, const VersionLoader& load_version);
 
 /// Records an operator's decision to delete files that the catalog does not know.
 [[nodiscard]] Status discard_files(EtcdClient& etcd, const std::vector<std::string>& paths);

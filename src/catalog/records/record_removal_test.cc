@@ -5,6 +5,8 @@
 
 #include "grid/dataset.h"
 
+#include "catalog/records/test_support.h"
+
 namespace nearcut {
 namespace {
 
@@ -41,18 +43,19 @@ Result<std::shared_ptr<const Dataset>> fail_loading(const VersionRecord&) {
 class RecordRemovalTest : public testing::Test {
  protected:
   void retire_version(std::int64_t number) {
-    snapshot_.retired_versions[get_retired_version_key(make_version(number))] =
-        make_version(number);
+    put_record(snapshot_, get_retired_version_key(make_version(number)), make_version(number));
   }
 
   void publish_version(std::int64_t number) {
-    *snapshot_.datasets[get_dataset_key("sst")].mutable_latest() = make_version(number);
+    DatasetRecord record;
+    *record.mutable_latest() = make_version(number);
+    put_record(snapshot_, get_dataset_key("sst"), record);
   }
 
   Result<Transaction> remove_all(const VersionLoader& loader) const {
     const RemovalFilter filter{[](const IngestRecord&) { return true; },
                                [](const VersionRecord&) { return true; }};
-    return build_removal_transaction(snapshot_, "u", filter, loader, /*now=*/100);
+    return build_removal_transaction(snapshot_, "sst", "u", filter, loader, /*now=*/100);
   }
 
   static std::vector<std::string> list_ended_paths(const Transaction& transaction) {

@@ -3,6 +3,8 @@
 #include "base/bytes.h"
 #include "catalog/records/record_removal.h"
 
+#include "catalog/records/test_support.h"
+
 namespace nearcut {
 namespace {
 
@@ -17,16 +19,18 @@ TEST(RemovalSizeTest, PurgesManyLongVersionsWithinTheRequestLimitOfEtcd) {
     for (int index = 0; index < 1500; ++index) {
       version.add_blob_ids(fmt::format("{:032}{:032}", number, index));
     }
-    snapshot.retired_versions[get_retired_version_key(version)] = version;
+    put_record(snapshot, get_retired_version_key(version), version);
   }
   const RemovalFilter filter{.is_expired = [](const VersionRecord&) { return true; }};
 
-  while (!snapshot.retired_versions.empty()) {
+  while (snapshot.state.get_key_count() > 0) {
     const Transaction transaction =
-        build_removal_transaction(snapshot, "u", filter, /*load_version=*/{}, /*now=*/0).value();
+        build_removal_transaction(snapshot, "sst", "u", filter, /*load_version=*/{}, /*now=*/0)
+            .value();
     ASSERT_LT(transaction.puts.at(0).value.size(), kMaxRequestBytes);
     for (const std::string& key : transaction.deleted_keys) {
-      ASSERT_EQ(snapshot.retired_versions.erase(key), 1U);
+      ASSERT_TRUE(snapshot.state.find_entry(key));
+      apply_events(snapshot, {{{key}, /*is_deleted=*/true}});
     }
   }
 }

@@ -44,11 +44,13 @@ std::string_view get_attempt_generation(const VersionRecord& record) {
   return generation;
 }
 
-Transaction build_suffix_transaction(const DataSnapshot& snapshot) {
+Transaction build_suffix_transaction(const DataSnapshot& snapshot, std::string_view name) {
   Transaction transaction;
   std::size_t byte_count = 0;
-  for (const auto& [key, version] : snapshot.retired_versions) {
-    if (!version.is_extended() || is_suffix_record(version) ||
+  for (const VersionRecord* record : snapshot.list_versions(name)) {
+    const VersionRecord& version = *record;
+    const std::string key = get_retired_version_key(version);
+    if (!version.is_extended() || record == &snapshot.get_dataset(name).latest() ||
         is_version_retained(snapshot, version)) {
       continue;
     }

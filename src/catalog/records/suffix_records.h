@@ -19,8 +19,9 @@ namespace nearcut {
 /// Returns the generation of the attempt that created the version, also for a suffix record.
 [[nodiscard]] std::string_view get_attempt_generation(const VersionRecord& record);
 
-/// Replaces the records of extended versions by suffix records, as many as one transaction holds.
-/// Skips those that are tagged or otherwise retained.
-[[nodiscard]] Transaction build_suffix_transaction(const DataSnapshot& snapshot);
+/// Replaces the records of the extended versions of dataset `name` by suffix records, as many as
+/// one transaction holds. Skips those that are tagged or otherwise retained.
+[[nodiscard]] Transaction build_suffix_transaction(const DataSnapshot& snapshot,
+                                                   std::string_view name);
 
 }  // namespace nearcut

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "catalog/records/data_catalog.h"
 #include "catalog/records/dataset_splice.h"
 #include "grid/step_copying.h"
 #include "storage/synthetic_dataset.h"
@@ -38,6 +39,18 @@ inline DatasetChange make_append(const Dataset& base, std::int64_t day_count) {
   std::vector<std::int64_t> days(day_count);
   std::iota(days.begin(), days.end(), 1);
   return make_change(base, days);
+}
+
+/// Changes the keys of `snapshot`, and keeps the fields that a test has set.
+inline void apply_events(DataSnapshot& snapshot, std::vector<WatchEvent> events) {
+  CatalogState state = snapshot.state;
+  state.apply_events(std::move(events), state.get_revision() + 1);
+  snapshot = DataSnapshot(std::move(state), snapshot);
+}
+
+inline void put_record(DataSnapshot& snapshot, const std::string& key,
+                       const google::protobuf::MessageLite& record, std::int64_t revision = 1) {
+  apply_events(snapshot, {{{key, record.SerializeAsString(), revision}}});
 }
 
 }  // namespace nearcut

@@ -49,14 +49,15 @@ std::vector<KeyValue> plan_rights_removal(const CatalogCache& catalog, const std
       changes.push_back({entry->key, record.SerializeAsString(), entry->mod_revision});
     }
   }
-  for (const CatalogCache::Entry& entry : catalog.list_entries(get_dataset_key(""))) {
+  catalog.get_state().visit_entries({get_dataset_key("")}, [&](const CatalogCache::Entry& entry) {
     if (DatasetRecord record; record.ParseFromString(entry->value)) {
       const bool had_access = should_remove_access && remove_allowed_user(name, record);
       if (replace_owner_with_root(name, record) || had_access) {
         changes.push_back({entry->key, record.SerializeAsString(), entry->mod_revision});
       }
     }
-  }
+    return true;
+  });
   for (const CatalogCache::Entry& entry : catalog.list_entries(kFiltersPrefix)) {
     if (Result<Json> record = parse_json(entry->value, entry->key);
         record && record->value("version", 0) == 1 && get_filter_owner(*record) == name) {

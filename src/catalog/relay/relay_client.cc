@@ -16,15 +16,15 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kHeartbeatInterval{1000};
 /// Doubles with each round of silent relays, so that busy ones get no further TLS handshakes.
-constexpr milliseconds kHeartbeatTimeout{1500};
-constexpr std::size_t kMaxTimeoutDoublingCount = 2;
+constexpr milliseconds kHeartbeatTimeout{1000};
+constexpr std::size_t kMaxTimeoutDoublingCount = 3;
 constexpr milliseconds kFailureInterval{250};
 /// A call that waits this long causes a heartbeat, which finds a silent relay.
 constexpr milliseconds kCallPollInterval{250};
 constexpr milliseconds kRetryDelay{50};
 /// The followers of a failed relay or etcd all notice it at once. These spread what they do next:
 /// moving to another relay, talking to etcd without relays, and testing the relays' claim that etcd
-/// is unavailable. That limits the whole cluster to 500, 100 and 2 of them per second.
+/// is unavailable. That limits the whole cluster to about 1,000, 100 and 2 of them per second.
 constexpr milliseconds kRotationDelayPerNode{2};
 constexpr milliseconds kFallbackDelayPerNode{10};
 constexpr milliseconds kProbeDelayPerNode{1000};

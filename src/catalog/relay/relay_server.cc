@@ -12,6 +12,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kRequestCheckInterval{250};
 /// Followers cannot tell a stalled watch from an idle catalog, so the relay compares it with etcd.
 constexpr milliseconds kContactInterval{1000};
+constexpr milliseconds kMinContactInterval{250};
 constexpr milliseconds kContactTimeout{3000};
 
 }  // namespace
@@ -54,11 +55,12 @@ void RelayServer::start_threads() {
     answer_requests();
     return Status{};
   });
-  contact_task_.start("relay-contact", kContactInterval, [this](const std::stop_token&) {
+  contact_task_.start("relay-contact", kContactInterval, [this](const std::stop_token& token) {
     // The cache logs a failure, and recovers from it by itself.
     if (has_followers_.exchange(false) && catalog_.is_synchronized()) {
       std::ignore = catalog_.refresh(kContactTimeout);
     }
+    sleep_unless_stopped(token, kMinContactInterval);
     return Status{};
   });
 }
@@ -96,6 +98,9 @@ void RelayServer::queue_request(RelayChangesRequest request, Rpc::Responder resp
 }
 
 void RelayServer::forward_call(ForwardedCall call, Rpc::Responder respond) {
+  // The caller may next wait for a change.
+  has_followers_ = true;
+  contact_task_.request_run();
   forwarder_->add_call(std::move(call), std::move(respond));
 }
 

@@ -40,19 +40,21 @@ bool is_transient(const KeyValue& entry) {
 /// expire before an operator says so. A prefix of a later version stays readable without its
 /// record. Only a discarded write can need its own files, so it is tagged only if `is_discarding`.
 void tag_retired_versions(std::vector<KeyValue>& entries, bool is_discarding) {
-  DataSnapshot snapshot = parse_version_records(entries);
   std::set<std::pair<std::string, std::int64_t>> prefix_versions;
-  for (const VersionRecord* version : snapshot.list_versions()) {
-    for (auto number = get_first_prefix_version(*version); number < version->version(); ++number) {
-      prefix_versions.emplace(version->name(), number);
-    }
-  }
+  std::ignore = DataSnapshot(CatalogState({.entries = entries}))
+                    .visit_versions("", [&](const VersionRecord& version) {
+                      for (auto number = get_first_prefix_version(version);
+                           number < version.version(); ++number) {
+                        prefix_versions.emplace(version.name(), number);
+                      }
+                      return Status{};
+                    });
   for (KeyValue& entry : entries) {
-    const auto retired = snapshot.retired_versions.find(entry.key);
-    if (retired == snapshot.retired_versions.end()) {
+    VersionRecord version;
+    if (!entry.key.starts_with(get_retired_version_prefix("")) ||
+        !version.ParseFromString(entry.value)) {
       continue;
     }
-    VersionRecord& version = retired->second;
     if (version.tags().empty() && !is_suffix_record(version) &&
         (is_discarding || !prefix_versions.contains({version.name(), version.version()}))) {
       version.add_tags(format_restore_tag(version.version()));
@@ -118,9 +120,9 @@ struct CatalogCopy {
 };
 
 Result<CatalogCopy> read_copy(const fs::path& path) {
-  NEARCUT_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot, read_catalog_snapshot(path));
-  return CatalogCopy{path.string(), summarize_catalog(snapshot),
-                     parse_version_records(snapshot.entries).retired_versions.size()};
+  NEARCUT_ASSIGN_OR_RETURN(const CatalogState state, read_snapshot_state(path));
+  return CatalogCopy{path.string(), summarize_catalog(state),
+                     state.list_entries(get_retired_version_prefix("")).size()};
 }
 
 /// Returns the copies of the running nodes that refuse etcd's catalog, the highest revision first.
@@ -389,20 +391,6 @@ bool is_retained_only_by_restore(const DataSnapshot& snapshot, const VersionReco
   VersionRecord untagged = retired;
   untagged.clear_tags();
   return !is_version_retained(snapshot, untagged);
-}
-
-DataSnapshot parse_version_records(const std::vector<KeyValue>& entries) {
-  DataSnapshot snapshot;
-  for (const KeyValue& entry : entries) {
-    if (DatasetRecord dataset;
-        entry.key.starts_with(get_dataset_key("")) && dataset.ParseFromString(entry.value)) {
-      snapshot.datasets[entry.key] = std::move(dataset);
-    } else if (VersionRecord version; version.ParseFromString(entry.value) &&
-                                      entry.key == get_retired_version_key(version)) {
-      snapshot.retired_versions[entry.key] = std::move(version);
-    }
-  }
-  return snapshot;
 }
 
 Status resume_garbage_collection(EtcdClient& etcd) {

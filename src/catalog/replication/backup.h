@@ -46,9 +46,6 @@ struct RestoreOptions {
 [[nodiscard]] bool is_retained_only_by_restore(const DataSnapshot& snapshot,
                                                const VersionRecord& retired);
 
-/// Returns a snapshot with only the datasets and retired versions of `entries`.
-[[nodiscard]] DataSnapshot parse_version_records(const std::vector<KeyValue>& entries);
-
 [[nodiscard]] Status resume_garbage_collection(EtcdClient& etcd);
 
 }  // namespace nearcut

@@ -26,6 +26,7 @@ constexpr milliseconds kContactTimeout{3000};
 /// A refresh waits this long for the watch before it reads the changes itself.
 constexpr milliseconds kDeliveryTimeout{250};
 constexpr milliseconds kMaxWatchLag{5000};
+constexpr int kWatchLagToReadTimeRatio = 4;
 constexpr milliseconds kMinRetryDelay{100};
 constexpr milliseconds kMaxRetryDelay{500};
 /// Nodes lose their watches together, so their retries are spread by this much per node.
@@ -61,7 +62,7 @@ tl::unexpected<Error> make_fork_error(const CatalogState& offered) {
 }  // namespace
 
 CatalogCache::CatalogCache(EtcdClient& etcd, CatalogCacheOptions options)
-    : etcd_(etcd), options_(std::move(options)), deletions_(std::make_unique<DeletionLog>()) {
+    : etcd_(etcd), options_(std::move(options)), change_log_(std::make_unique<ChangeLog>()) {
   etcd_.set_write_fence(std::bind_front(&CatalogCache::fence_transaction, this));
   if (options_.disks != nullptr) {
     saver_ = std::make_unique<CatalogSaver>(
@@ -173,9 +174,9 @@ CatalogState CatalogCache::get_state() const {
 CatalogChanges CatalogCache::list_changes(const CatalogChangesRequest& request) const {
   std::unique_lock lock(mutex_);
   const CatalogState state = state_;
-  const DeletionLog deletions = deletions_->select_deletions(request.known_revision());
+  const ChangeLog log = change_log_->select_changes(request.known_revision());
   lock.unlock();
-  return list_catalog_changes(state, deletions, request);
+  return list_catalog_changes(state, log, request);
 }
 
 Status CatalogCache::save_snapshot() { return saver_ ? saver_->save_snapshot() : Status{}; }
@@ -284,8 +285,16 @@ Status CatalogCache::await_last_write(Timeout timeout) {
        time = get_wait_time()) {
     // Loads from etcd by all followers of a slow relay would make etcd slow too.
     if (!is_following() && !is_reloading_.exchange(true)) {
-      watch_deadline_ = std::min(watch_deadline_.load(), Clock::now() + kMaxWatchLag);
+      // Each delivery of the watch clears the deadline.
+      Clock::time_point pending_deadline = Clock::now() + kMaxWatchLag;
+      watch_deadline_ = pending_deadline = std::min(watch_deadline_.load(), pending_deadline);
+      const Clock::time_point start_time = Clock::now();
       Status status = reload_from_etcd(timeout);
+      // A watch that is much slower than reads is that of a failed member.
+      const Clock::time_point end_time = Clock::now();
+      watch_deadline_.compare_exchange_strong(
+          pending_deadline, std::min(pending_deadline, end_time + kWatchLagToReadTimeRatio *
+                                                                      (end_time - start_time)));
       is_reloading_ = false;
       return status;
     }
@@ -501,15 +510,15 @@ bool CatalogCache::apply_later_state(const CatalogState& state) {
 void CatalogCache::replace_state(CatalogState state) {
   const CatalogState earlier = get_state();
   const CatalogLabel label = state.get_label();
-  DeletionLog deletions;
+  ChangeLog log;
   if (earlier.get_key_count() > 0) {
-    deletions.record_deletions(earlier, state);
+    log.record_changes(earlier, state);
   }
   {
     const std::lock_guard lock(mutex_);
     state_ = state;
     label_ = label;
-    deletions_->append_log(std::move(deletions));
+    change_log_->append_log(std::move(log));
     if (!label.write_id.empty()) {
       recent_writes_[label.write_id] = label.revision;
     }

@@ -27,7 +27,7 @@ namespace nearcut {
 class CatalogChanges;
 class CatalogChangesRequest;
 class CatalogSaver;
-class DeletionLog;
+class ChangeLog;
 class DiskSet;
 
 struct UpstreamState {
@@ -182,7 +182,7 @@ class CatalogCache {
   mutable std::mutex mutex_;
   CatalogState state_;
   CatalogLabel label_;
-  const std::unique_ptr<DeletionLog> deletions_;
+  const std::unique_ptr<ChangeLog> change_log_;
   /// The revisions of the last writes that the copy has passed, by their ids.
   std::map<std::string, std::int64_t> recent_writes_;
   /// The labels found at the start, until etcd's catalog is known to continue them.

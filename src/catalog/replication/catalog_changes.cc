@@ -1,13 +1,20 @@
 #include "catalog/replication/catalog_changes.h"
 
-#include <algorithm>
+#include <zstd.h>
 
+#include <algorithm>
+#include <memory>
+
+#include "catalog/records/data_catalog.h"
 #include "etcd/snapshot.pb.h"
 
 namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxDeletionCount = 4096;
+constexpr std::size_t kMaxPlacementCount = 3;
+/// Exceeds the limit of etcd.
+constexpr std::size_t kMaxValueBytes = 2 * kMebibyte;
 constexpr std::size_t kMaxResponseBytes = 128 * kKibibyte;
 /// A transfer in several responses is repeated for the changes during it.
 constexpr int kMaxPassCount = 8;
@@ -19,6 +26,32 @@ using ChangeRequester = std::function<Result<CatalogChanges>(const CatalogChange
 std::string get_history_id(const CatalogState& state) {
   const CatalogLabel label = state.get_label();
   return label.identity + label.epoch;
+}
+
+/// Returns nothing after an error.
+std::optional<std::string> make_patch(const std::string& base, const std::string& value) {
+  constexpr int kLevel = 5;
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                     ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kLevel);
+  ZSTD_CCtx_refPrefix(context.get(), base.data(), base.size());
+  std::string patch(ZSTD_compressBound(value.size()), '\0');
+  const std::size_t size =
+      ZSTD_compress2(context.get(), patch.data(), patch.size(), value.data(), value.size());
+  return ZSTD_isError(size) != 0 ? std::nullopt : std::optional(patch.substr(0, size));
+}
+
+/// With another `base` than that of make_patch() the result is wrong, which the digest reveals.
+std::string apply_patch(const std::string& base, const std::string& patch) {
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                     ZSTD_freeDCtx);
+  ZSTD_DCtx_refPrefix(context.get(), base.data(), base.size());
+  std::string value(
+      std::min<std::size_t>(ZSTD_getFrameContentSize(patch.data(), patch.size()), kMaxValueBytes),
+      '\0');
+  const std::size_t size =
+      ZSTD_decompressDCtx(context.get(), value.data(), value.size(), patch.data(), patch.size());
+  return ZSTD_isError(size) != 0 ? "" : value;
 }
 
 /// Applies `changes`, which answers `request`, and all further responses to `state`. Returns
@@ -46,37 +79,56 @@ Result<bool> complete_transfer(CatalogChangesRequest request, CatalogChanges cha
 
 }  // namespace
 
-void DeletionLog::record_deletions(const CatalogState& earlier, const CatalogState& state) {
+void ChangeLog::record_changes(const CatalogState& earlier, const CatalogState& state) {
+  const std::string placement_key = get_placement_key();
   state.visit_changes(earlier, "", [&](const KeyValue* before, const KeyValue* after) {
     if (after == nullptr) {
       add_deletion(state.get_revision(), before->key);
+    } else if (before != nullptr && before->key == placement_key) {
+      placements_.emplace_back(after->mod_revision, earlier.find_entry(placement_key));
     }
     return true;
   });
 }
 
-void DeletionLog::append_log(DeletionLog later) {
+void ChangeLog::append_log(ChangeLog later) {
   for (auto& [revision, key] : later.deletions_) {
     add_deletion(revision, std::move(key));
   }
+  for (auto& placement : later.placements_) {
+    placements_.push_back(std::move(placement));
+    if (placements_.size() > kMaxPlacementCount) {
+      placements_.pop_front();
+    }
+  }
 }
 
-DeletionLog DeletionLog::select_deletions(std::int64_t known_revision) const {
-  DeletionLog log;
+ChangeLog ChangeLog::select_changes(std::int64_t known_revision) const {
+  ChangeLog log;
   log.deletions_.assign(
       std::ranges::partition_point(
           deletions_, [&](const auto& deletion) { return deletion.first <= known_revision; }),
       deletions_.end());
+  log.placements_ = placements_;
   return log;
 }
 
-void DeletionLog::add_deleted_keys(std::int64_t known_revision, CatalogChanges& changes) const {
-  for (auto& [revision, key] : select_deletions(known_revision).deletions_) {
+void ChangeLog::add_deleted_keys(std::int64_t known_revision, CatalogChanges& changes) const {
+  for (auto& [revision, key] : select_changes(known_revision).deletions_) {
     changes.add_deleted_keys(std::move(key));
   }
 }
 
-void DeletionLog::add_deletion(std::int64_t revision, std::string key) {
+CatalogState::Entry ChangeLog::find_replaced_placement(std::int64_t known_revision) const {
+  for (const auto& [revision, entry] : placements_) {
+    if (entry->mod_revision <= known_revision && known_revision < revision) {
+      return entry;
+    }
+  }
+  return nullptr;
+}
+
+void ChangeLog::add_deletion(std::int64_t revision, std::string key) {
   // The revisions of a restored catalog may be lower.
   if (!deletions_.empty() && deletions_.back().first > revision) {
     deletions_.clear();
@@ -107,13 +159,17 @@ Status apply_catalog_changes(const CatalogChanges& changes, CatalogState& state)
     events.push_back({{key}, /*is_deleted=*/true});
   }
   for (KeyValue& entry : take_stored_entries(stored)) {
+    if (changes.has_placement_patch() && entry.key == get_placement_key()) {
+      const CatalogState::Entry base = state.find_entry(entry.key);
+      entry.value = apply_patch(base ? base->value : "", entry.value);
+    }
     events.push_back({std::move(entry)});
   }
   state.apply_events(std::move(events), changes.revision());
   return {};
 }
 
-CatalogChanges list_catalog_changes(const CatalogState& state, const DeletionLog& deletions,
+CatalogChanges list_catalog_changes(const CatalogState& state, const ChangeLog& log,
                                     const CatalogChangesRequest& request) {
   CatalogChanges changes;
   changes.set_revision(state.get_revision());
@@ -121,6 +177,9 @@ CatalogChanges list_catalog_changes(const CatalogState& state, const DeletionLog
   changes.set_history_id(get_history_id(state));
   StoredSnapshot stored;
   std::size_t byte_count = 0;
+  // A request for the liveness keys follows a transfer that has failed, perhaps by its patch.
+  const CatalogState::Entry known_placement =
+      request.needs_liveness() ? nullptr : log.find_replaced_placement(request.known_revision());
   state.visit_entries(
       {.begin_key = request.begin_key(), .min_mod_revision = request.known_revision() + 1},
       [&](const CatalogState::Entry& entry) {
@@ -128,12 +187,19 @@ CatalogChanges list_catalog_changes(const CatalogState& state, const DeletionLog
           changes.set_next_key(entry->key);
           return false;
         }
-        byte_count += entry->key.size() + entry->value.size();
-        store_entry(*entry, stored);
+        KeyValue sent_entry = *entry;
+        if (known_placement && entry->key == known_placement->key) {
+          if (auto patch = make_patch(known_placement->value, entry->value)) {
+            sent_entry.value = *std::move(patch);
+            changes.set_has_placement_patch(true);
+          }
+        }
+        byte_count += sent_entry.key.size() + sent_entry.value.size();
+        store_entry(std::move(sent_entry), stored);
         return true;
       });
   if (request.begin_key().empty() && request.known_revision() > 0) {
-    deletions.add_deleted_keys(request.known_revision(), changes);
+    log.add_deleted_keys(request.known_revision(), changes);
   }
   if (request.begin_key().empty() && request.needs_liveness()) {
     for (const CatalogState::Entry& entry : state.list_entries(kLivenessPrefix)) {

@@ -19,20 +19,24 @@ namespace nearcut {
 /// The keys that etcd deletes by itself, when their leases expire, and so without a write id.
 inline constexpr std::string_view kLivenessPrefix = "catalog/members/live/";
 
-/// Remembers the latest deleted keys. Not thread-safe.
-class DeletionLog {
+/// Remembers the latest deleted keys and replaced placement maps. Not thread-safe.
+class ChangeLog {
  public:
-  void record_deletions(const CatalogState& earlier, const CatalogState& state);
-  void append_log(DeletionLog later);
-  /// Returns the deletions after `known_revision`.
-  [[nodiscard]] DeletionLog select_deletions(std::int64_t known_revision) const;
+  void record_changes(const CatalogState& earlier, const CatalogState& state);
+  void append_log(ChangeLog later);
+  /// Returns the part after `known_revision`.
+  [[nodiscard]] ChangeLog select_changes(std::int64_t known_revision) const;
   void add_deleted_keys(std::int64_t known_revision, CatalogChanges& changes) const;
+  /// Returns the placement map of `known_revision` if it has been replaced since, or else null.
+  [[nodiscard]] CatalogState::Entry find_replaced_placement(std::int64_t known_revision) const;
 
  private:
   void add_deletion(std::int64_t revision, std::string key);
 
   /// Each has a revision at or after that of the deletion.
   std::deque<std::pair<std::int64_t, std::string>> deletions_;
+  /// Each has the revision of its successor.
+  std::deque<std::pair<std::int64_t, CatalogState::Entry>> placements_;
 };
 
 /// Parses the payload of `message`.
@@ -40,8 +44,7 @@ class DeletionLog {
 [[nodiscard]] Status apply_catalog_changes(const CatalogChanges& changes, CatalogState& state);
 
 /// Returns a response of bounded size.
-[[nodiscard]] CatalogChanges list_catalog_changes(const CatalogState& state,
-                                                  const DeletionLog& deletions,
+[[nodiscard]] CatalogChanges list_catalog_changes(const CatalogState& state, const ChangeLog& log,
                                                   const CatalogChangesRequest& request);
 
 /// Returns the state of the node whose list_catalog_changes() answers `request_changes`, or nothing

@@ -18,7 +18,7 @@ using Entry = CatalogState::Entry;
 constexpr std::size_t kMaxPageBytes = 16 * kKibibyte;
 constexpr std::size_t kMinCompressedCatalogBytes = 256 * kKibibyte;
 constexpr int kCompressionLevel = 1;
-/// The objects and allocations of a page, or of an entry that is not compressed.
+/// The objects and allocations of a page.
 constexpr std::size_t kOverheadBytes = 192;
 
 std::size_t count_entry_bytes(const KeyValue& entry) {
@@ -46,14 +46,15 @@ const std::string& get_key(const Entry& entry) { return entry->key; }
 struct CatalogState::Page {
   Page(std::span<const Entry> page_entries, bool should_compress)
       : first_key(page_entries.front()->key), memory_bytes(kOverheadBytes + first_key.size()) {
+    std::size_t stored_bytes = 0;
     for (const Entry& entry : page_entries) {
+      stored_bytes += count_entry_bytes(*entry);
       max_mod_revision = std::max(max_mod_revision, entry->mod_revision);
     }
     if (!should_compress) {
       entries.assign(page_entries.begin(), page_entries.end());
-      for (const Entry& entry : entries) {
-        memory_bytes += kOverheadBytes + count_entry_bytes(*entry);
-      }
+      memory_bytes +=
+          entries.size() == 1 && stored_bytes >= kMaxPageBytes ? stored_bytes : stored_bytes / 2;
       return;
     }
     StoredSnapshot stored;
@@ -65,7 +66,7 @@ struct CatalogState::Page {
     compressed_entries =
         buffer.substr(0, require_zstd_size(ZSTD_compress(buffer.data(), buffer.size(), bytes.data(),
                                                          bytes.size(), kCompressionLevel)));
-    memory_bytes += compressed_entries.size();
+    memory_bytes += std::max(compressed_entries.size(), stored_bytes / 2);
   }
 
   [[nodiscard]] std::vector<Entry> decode_entries() const {
@@ -99,10 +100,10 @@ CatalogState::CatalogState(CatalogSnapshot snapshot) : CatalogState() {
   put_entries(std::move(snapshot.entries), snapshot.revision);
 }
 
-std::size_t CatalogState::count_memory_bytes(std::string_view prefix) const {
+std::size_t CatalogState::estimate_memory_bytes() const {
   std::size_t bytes = 0;
-  for (auto [index, end] = find_pages(prefix, {}); index < end; ++index) {
-    bytes += (*pages_)[index]->memory_bytes;
+  for (const auto& page : *pages_) {
+    bytes += page->memory_bytes;
   }
   return bytes;
 }

@@ -40,8 +40,9 @@ class CatalogState {
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
   /// Returns the total size of the keys and values.
   [[nodiscard]] std::size_t get_stored_bytes() const { return stored_bytes_; }
-  /// Returns the heap memory of the pages that hold keys below `prefix`.
-  [[nodiscard]] std::size_t count_memory_bytes(std::string_view prefix = {}) const;
+  /// Returns at least the memory of the pages, apart from a constant for a small catalog. It is
+  /// never below half of get_stored_bytes(), so that it hardly depends on the division into pages.
+  [[nodiscard]] std::size_t estimate_memory_bytes() const;
   [[nodiscard]] CatalogLabel get_label() const;
 
   /// Returns a revision after which at most `page_count` pages have changed; 0 if there are no

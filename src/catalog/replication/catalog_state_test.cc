@@ -5,6 +5,8 @@
 #include <map>
 #include <random>
 
+#include "catalog/records/data_catalog.h"
+#include "catalog/records/placement_balancer.h"
 #include "catalog/replication/catalog_changes.h"
 
 namespace nearcut {
@@ -31,7 +33,7 @@ class CatalogStateTest : public testing::Test {
       }
     }
     state_.apply_events(std::move(events), revision);
-    deletions_.record_deletions(earlier, state_);
+    change_log_.record_changes(earlier, state_);
   }
 
   /// Counts the bytes of the responses in `fetched_bytes_`.
@@ -39,7 +41,7 @@ class CatalogStateTest : public testing::Test {
                                                   const std::function<void()>& before_request) {
     return fetch_catalog_state(base, [&](const CatalogChangesRequest& request) {
       before_request();
-      CatalogChanges changes = list_catalog_changes(state_, deletions_, request);
+      CatalogChanges changes = list_catalog_changes(state_, change_log_, request);
       fetched_bytes_ += changes.ByteSizeLong();
       return changes;
     });
@@ -47,7 +49,7 @@ class CatalogStateTest : public testing::Test {
 
   std::mt19937 random_{1};
   CatalogState state_;
-  DeletionLog deletions_;
+  ChangeLog change_log_;
   Model model_;
   std::size_t fetched_bytes_ = 0;
 };
@@ -82,7 +84,6 @@ TEST_F(CatalogStateTest, MatchesAMapAndReportsExactlyItsChanges) {
   EXPECT_EQ(std::ssize(state_.list_entries(kLivenessPrefix)),
             std::distance(model_.lower_bound(std::string(kLivenessPrefix)), model_.end()));
   EXPECT_EQ(CatalogState(state_.copy_snapshot()).get_digest(), state_.get_digest());
-  EXPECT_LT(state_.count_memory_bytes(), state_.get_stored_bytes() / 2);
 }
 
 TEST_F(CatalogStateTest, FetchTransfersOnlyTheChanges) {
@@ -109,12 +110,34 @@ TEST_F(CatalogStateTest, FetchFromARestartedNodeFindsExpiredLeasesWithoutAFullCo
   const CatalogState base = state_;
   state_.erase_entries({kLivenessPrefix});
   state_.apply_events({}, base.get_revision() + 1);
-  deletions_ = {};
+  change_log_ = {};
 
   const auto fetched = fetch_state(base, [] {});
 
   EXPECT_EQ(fetched.value()->copy_snapshot().entries, state_.copy_snapshot().entries);
   EXPECT_LT(fetched_bytes_, 1000U);
+}
+
+TEST_F(CatalogStateTest, ExclusionOfOneNodeTransfersASmallPartOfThePlacementMap) {
+  std::vector<StorageNode> nodes;
+  nodes.reserve(400);
+  for (int index = 0; index < 400; ++index) {
+    nodes.push_back({fmt::format("storage-{}", index), fmt::format("rack-{}", index % 20)});
+  }
+  PlacementMap map;
+  ASSERT_TRUE(balance_placement(map, nodes, /*next_epoch=*/1));
+  state_.put_entries({{get_placement_key(), serialize_placement_map(map), 1}}, 1);
+  const CatalogState base = state_;
+  map.excluded_nodes["storage-7"] = 2;
+  ASSERT_TRUE(balance_placement(map, nodes, /*next_epoch=*/2));
+  state_.put_entries({{get_placement_key(), serialize_placement_map(map), 2}}, 2);
+  change_log_.record_changes(base, state_);
+
+  EXPECT_EQ(fetch_state(base, [] {}).value()->get_digest(), state_.get_digest());
+
+  EXPECT_LT(fetched_bytes_, state_.get_stored_bytes() / 10);
+  const CatalogState other_branch({1, {{get_placement_key(), "another map", 1}}});
+  EXPECT_EQ(fetch_state(other_branch, [] {}).value()->get_digest(), state_.get_digest());
 }
 
 TEST_F(CatalogStateTest, FetchNeverMixesTwoBranches) {

@@ -82,19 +82,10 @@ class DatasetChangeTest : public ::testing::Test {
     }
     ++revision_;
     for (const Transaction::Put& put : transaction.puts) {
-      snapshot_.key_revisions[put.key] = revision_;
-      if (put.key == get_dataset_key("sst")) {
-        snapshot_.datasets[put.key].ParseFromString(put.value);
-      } else if (put.key.starts_with(get_ingest_key(""))) {
-        snapshot_.ingests[put.key].ParseFromString(put.value);
-      } else {
-        snapshot_.retired_versions[put.key].ParseFromString(put.value);
-      }
+      apply_events(snapshot_, {{{put.key, put.value, revision_}}});
     }
     for (const std::string& key : transaction.deleted_keys) {
-      snapshot_.key_revisions.erase(key);
-      snapshot_.ingests.erase(key);
-      snapshot_.retired_versions.erase(key);
+      apply_events(snapshot_, {{{key}, /*is_deleted=*/true}});
     }
     return true;
   }
@@ -206,7 +197,7 @@ TEST_F(DatasetChangeTest, ARestoreAndTheExpiryOfItsSourceExcludeEachOther) {
   ASSERT_TRUE(apply_transaction(build_deletion(ada_).value()));
   const auto select_all = [](const auto&) { return true; };
   const Transaction expiry =
-      build_removal_transaction(snapshot_, uuid, {select_all, select_all}, {}, 0).value();
+      build_removal_transaction(snapshot_, "sst", uuid, {select_all, select_all}, {}, 0).value();
   const Transaction restore = build_restore(1, ada_).value();
   const DataSnapshot initial = snapshot_;
 
