@@ -12,6 +12,7 @@
 #include "scan/segment_reader.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/segment_store.h"
+#include "storage/shard_chunks.h"
 #include "storage/synthetic_dataset.h"
 #include "stream/buffer_storage.h"
 
@@ -182,15 +183,22 @@ class StorageBenchmark {
         seconds[stage_index] +=
             std::chrono::duration<double>(now - std::exchange(start_time, now)).count();
       };
-      for (const ChunkEntry& chunk : file->get_metadata().chunks) {
-        if (chunk.statistics.is_constant) {
+      const ShardMetadata& metadata = file->get_metadata();
+      const auto read_frame = [&](std::int64_t index, std::byte* destination) -> Result<ByteSpan> {
+        const MutableByteSpan stored(destination, metadata.frames[index].stored_bytes);
+        NEARCUT_RETURN_IF_ERROR(file->read_at(metadata.frames[index].offset, stored));
+        end_stage(0);
+        Result<ByteSpan> frame = verify_frame(metadata, index, stored);
+        end_stage(1);
+        return frame;
+      };
+      for (std::int64_t index = 0; index < metadata.grid.get_chunk_count(); ++index) {
+        if (metadata.is_constant(index)) {
           continue;
         }
-        const MutableByteSpan stored = buffer.get_bytes().first(chunk.stored_bytes);
-        NEARCUT_RETURN_IF_ERROR(file->read_at(chunk.offset, stored));
-        end_stage(0);
-        NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame, verify_chunk(chunk, stored));
-        end_stage(1);
+        NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame,
+                                 join_chunk_frames(metadata, index, {0, metadata.panel_count},
+                                                   Layer::lower, buffer.data(), read_frame));
         NEARCUT_ASSIGN_OR_RETURN(
             const ChunkValues values,
             decode_chunk(frame, get_element_bytes(shard.type), planes.get_bytes()));
