@@ -82,9 +82,10 @@ bool decode_differences(ByteSpan frame, const Window& window, WindowWriter<T>& w
       }
       writer.template write_strip<Kernels>(
           strip, row, rows.row_count, rows.validity, [&](T* destination, std::size_t row_stride) {
-            upper_validity != nullptr
-                ? Kernels::template write_rows<Missing::kept>(rows, destination, row_stride)
-                : Kernels::template write_rows<Missing::filled>(rows, destination, row_stride);
+            if (upper_validity != nullptr) {
+              return Kernels::template write_rows<Missing::kept>(rows, destination, row_stride);
+            }
+            Kernels::template write_rows<Missing::filled>(rows, destination, row_stride);
           });
       row += static_cast<std::int64_t>(rows.row_count);
     }
