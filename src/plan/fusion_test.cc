@@ -74,9 +74,10 @@ class FusionTest : public testing::Test {
  protected:
   /// The synthetic field on float32 coordinates whose centres lie on the edges of target cells,
   /// with a packing per day and a second variable of uint16.
-  void load_dataset(BlockShape chunk_shape) {
+  void load_dataset(BlockShape chunk_shape, bool has_layers = true) {
     Dataset data = get_value(describe_synthetic_dataset(kDayCount, 180.0 / kLatCount, /*seed=*/1));
     data.uuid = "uuid-1";
+    data.quality_variable_name = has_layers ? "quality_level" : "";
     data.layout.segment_shape = {2, 2 * chunk_shape.lat, 2 * chunk_shape.lon};
     data.layout.chunk_shape = chunk_shape;
     data.extents = {{{0, kDayCount}, "g0"}};
@@ -168,8 +169,9 @@ TEST_F(FusionTest, GivesTheBitsOfTheGeneralPathOnEveryInstructionSetAndCut) {
   constexpr std::array kBoxes = {"", R"("lat": [33.1, 80], "lon": [-101, 17])",
                                  R"("lat": [50, 90], "lon": [131, -150])"};
   std::mt19937 random(1);
-  for (const BlockShape chunk_shape : {BlockShape{1, 50, 100}, {1, 128, 33}, {1, 7, 270}}) {
-    load_dataset(chunk_shape);
+  for (const BlockShape chunk_shape :
+       {BlockShape{1, 50, 100}, {1, 128, 33}, {1, 7, 270}, {1, 100, 300}}) {
+    load_dataset(chunk_shape, /*has_layers=*/chunk_shape.lat != 50);
     for (const double resolution : kResolutions) {
       const auto plan = plan_chain(
           kMasks[random() % kMasks.size()],

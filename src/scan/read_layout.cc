@@ -13,8 +13,9 @@
 namespace nearcut {
 namespace {
 
-/// The frames that a reader holds ahead are as large as one uncompressed step of its chunks, which
-/// is about four compressed ones, up to this size.
+/// The frames that a reader holds ahead are as large as one uncompressed step of its region, which
+/// is about this many compressed ones, up to kMaxReadAheadBytes.
+constexpr std::int64_t kReadAheadStepCount = 4;
 constexpr std::size_t kMaxReadAheadBytes = 2 * kMebibyte;
 /// Enough for a tile and its halo. A larger region reopens segments through the store's cache.
 constexpr std::size_t kMaxOpenSegmentCount = 16;
@@ -107,8 +108,12 @@ std::size_t get_read_ahead_bytes(const ScanRequest& scan, const ReadLayout& layo
       layout.get_tile_count() > layout.max_open_segment_count) {
     return 0;
   }
-  const std::size_t bytes_per_chunk = std::min<std::size_t>(
-      layout.chunk_bytes, kMaxReadAheadBytes / layout.chunk_rows.size() / layout.slot_column_count);
+  const std::int64_t step_count =
+      std::min(layout.region.time.size() / shape.time, kReadAheadStepCount);
+  const std::size_t step_bytes = std::min<std::size_t>(
+      shape.time * layout.region.lat.size() * layout.row_bytes, kMaxReadAheadBytes);
+  const std::size_t bytes_per_chunk = step_bytes * step_count / kReadAheadStepCount /
+                                      layout.chunk_rows.size() / layout.slot_column_count;
   return find_blocks(cells.lat, shape.lat).size() * find_blocks(cells.lon, shape.lon).size() *
          bytes_per_chunk;
 }
