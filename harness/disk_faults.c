@@ -30,15 +30,17 @@ enum Mode {
   kBlockedSyncs,
   kUnreadable,
   kSlowSyncs,
-  kUnlistable
+  kUnlistable,
+  kBadSectors
 };
-enum { kFaultCount = 16, kPathBytes = 1008 };
+enum { kFaultCount = 16, kPathBytes = 1008, kSectorBytes = 4096 };
 
 struct Fault {
   atomic_int mode;
   atomic_int delay_milliseconds;
   atomic_int writeback_error_count;
   atomic_int blocked_call_count;
+  atomic_int first_bad_sector;
   char directory[kPathBytes];
 };
 
@@ -121,19 +123,32 @@ static int inject_fault(enum Operation operation, int descriptor, const char* pa
   return mode == kUnwritable && operation == kWrite ? EROFS : 0;
 }
 
-#define INTERCEPT(type, name, parameters, arguments, operation, descriptor, path, failure) \
-  type name parameters {                                                                   \
-    static _Atomic(__typeof__(&name)) next;                                                \
-    if (next == NULL) {                                                                    \
-      next = dlsym(RTLD_NEXT, #name);                                                      \
-    }                                                                                      \
-    const int error_number = inject_fault(operation, descriptor, path);                    \
-    if (error_number != 0) {                                                               \
-      errno = error_number;                                                                \
-      return failure;                                                                      \
-    }                                                                                      \
-    return (*next)arguments;                                                               \
+// A read that touches one of the two bad sectors fails, and the others see no fault.
+static int inject_read_fault(enum Operation operation, int descriptor, off_t offset, size_t size) {
+  const struct Fault* fault = find_fault(descriptor, NULL);
+  if (fault == NULL || fault->mode != kBadSectors) {
+    return inject_fault(operation, descriptor, NULL);
   }
+  const off_t begin = (off_t)fault->first_bad_sector * kSectorBytes;
+  return offset < begin + 2 * (off_t)kSectorBytes && begin < offset + (off_t)size ? EIO : 0;
+}
+
+#define INTERCEPT_WITH(type, name, parameters, arguments, injection, failure) \
+  type name parameters {                                                      \
+    static _Atomic(__typeof__(&name)) next;                                   \
+    if (next == NULL) {                                                       \
+      next = dlsym(RTLD_NEXT, #name);                                         \
+    }                                                                         \
+    const int error_number = injection;                                       \
+    if (error_number != 0) {                                                  \
+      errno = error_number;                                                   \
+      return failure;                                                         \
+    }                                                                         \
+    return (*next)arguments;                                                  \
+  }
+#define INTERCEPT(type, name, parameters, arguments, operation, descriptor, path, failure)     \
+  INTERCEPT_WITH(type, name, parameters, arguments, inject_fault(operation, descriptor, path), \
+                 failure)
 #define INTERCEPT_DESCRIPTOR(type, name, parameters, arguments, operation) \
   INTERCEPT(type, name, parameters, arguments, operation, file, NULL, -1)
 #define INTERCEPT_PATH(name, parameters, arguments, operation) \
@@ -141,11 +156,13 @@ static int inject_fault(enum Operation operation, int descriptor, const char* pa
 
 // clang-format off
 INTERCEPT_DESCRIPTOR(ssize_t, read, (int file, void* data, size_t size), (file, data, size), kRead)
-INTERCEPT_DESCRIPTOR(ssize_t, pread, (int file, void* data, size_t size, off_t offset),
-                     (file, data, size, offset), kRead)
-INTERCEPT_DESCRIPTOR(ssize_t, preadv2,
-                     (int file, const struct iovec* data, int count, off_t offset, int flags),
-                     (file, data, count, offset, flags), flags & RWF_NOWAIT ? kCachedRead : kRead)
+INTERCEPT_WITH(ssize_t, pread, (int file, void* data, size_t size, off_t offset),
+               (file, data, size, offset), inject_read_fault(kRead, file, offset, size), -1)
+INTERCEPT_WITH(ssize_t, preadv2,
+               (int file, const struct iovec* data, int count, off_t offset, int flags),
+               (file, data, count, offset, flags),
+               inject_read_fault(flags & RWF_NOWAIT ? kCachedRead : kRead, file, offset,
+                                 data->iov_len), -1)
 INTERCEPT_DESCRIPTOR(ssize_t, pwrite, (int file, const void* data, size_t size, off_t offset),
                      (file, data, size, offset), kWrite)
 INTERCEPT_DESCRIPTOR(int, fsync, (int file), (file), kSync)

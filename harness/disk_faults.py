@@ -28,6 +28,7 @@ MODES = (
     "unreadable",
     "slow_syncs",
     "unlistable",
+    "bad_sectors",
 )
 FAULT_COUNT = 16
 
@@ -38,6 +39,7 @@ class _Fault(ctypes.Structure):
         ("delay_milliseconds", ctypes.c_int),
         ("writeback_error_count", ctypes.c_int),
         ("blocked_call_count", ctypes.c_int),
+        ("first_bad_sector", ctypes.c_int),
         ("directory", ctypes.c_char * 1008),
     )
 
@@ -71,6 +73,13 @@ class DiskFaults:
             yield
         finally:
             fault.mode = MODES.index("none")
+
+    def inject_bad_sectors(
+        self, directory: Path | str, first_sector: int
+    ) -> contextlib.AbstractContextManager[None]:
+        """Makes two adjacent sectors of 4 KiB unreadable in each file below `directory`."""
+        self._get_fault(directory).first_bad_sector = first_sector
+        return self.inject_fault(directory, "bad_sectors")
 
     def inject_writeback_error(self, directory: Path | str) -> None:
         """Fails the next sync of each descriptor that is now open below `directory`.

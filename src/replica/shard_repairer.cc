@@ -178,10 +178,11 @@ Result<std::optional<CorruptShard>> ShardRepairer::examine_shard(
   const PlacementMap& map = *snapshot.placement;
   const std::size_t group_index = map.get_group_index(*candidate->dataset, key.position);
   const PlacementGroup& group = map.groups[group_index];
+  const bool is_replica = group.has_replica(node_.node_id);
   // The copy of a moving group brings its absent shards.
-  if (!group.has_replica(node_.node_id) ||
-      (group.is_new_holder(node_.node_id) && !node_.store.contains_shard(key) &&
-       !is_group_complete_(map, group_index))) {
+  if (!node_.store.contains_shard(key) &&
+      (!is_replica ||
+       (group.is_new_holder(node_.node_id) && !is_group_complete_(map, group_index)))) {
     return std::nullopt;
   }
   const Status verification = verify_local_shard(node_.store, shard, meter_.bytes, stop_token);
@@ -189,8 +190,13 @@ Result<std::optional<CorruptShard>> ShardRepairer::examine_shard(
     return std::nullopt;
   }
   const Error& error = verification.error();
+  if (!is_replica) {
+    // The new replicas of a moving group may have no other source.
+    std::ignore = is_restorable(error) ? restore_from_parity(node_, shard) : Status();
+    return std::nullopt;
+  }
   ShardDefect defect = ShardDefect::absent;
-  if (error.code == ErrorCode::data_loss || error.code == ErrorCode::io_error) {
+  if (is_restorable(error)) {
     defect = ShardDefect::invalid;
   } else if (error.code == ErrorCode::failed_precondition) {
     defect = ShardDefect::unknown_format;

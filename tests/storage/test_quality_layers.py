@@ -1,15 +1,10 @@
 """Quality layers reduce the bytes that a mask reads, and change no result."""
 
-from pathlib import Path
-
 import numpy as np
 import pytest
 import xarray as xr
 
 import nearcut
-from harness.cluster import wait_until
-from harness.replicas import list_shards
-from harness.shard_files import count_data_sectors, overwrite_sectors
 from harness.source_files import write_source_file
 from harness.testing.ingest import assert_ingest_refused
 
@@ -165,21 +160,3 @@ def test_the_option_needs_a_variable_of_one_byte_and_a_new_dataset(pair):
     assert_ingest_refused(pair.cluster, name, arguments, "valid values: quality_level, none")
     arguments = [path, "--append", "--quality-variable", "none"]
     assert_ingest_refused(pair.cluster, name, arguments, "cannot change the quality variable")
-
-
-def test_bad_sectors_in_both_replicas_are_restored_from_the_parity(pair):
-    cluster = pair.cluster
-    uuid = cluster.run_json("dataset", "show", pair.names[0])["uuid"]
-    shards = {
-        path: path.read_bytes()
-        for node in cluster.get_nodes("storage")
-        for path in (Path(node["data_dir"], shard) for shard in list_shards(node, uuid))
-    }
-    for path, shard in shards.items():
-        # The header of the later segments, and the end of the upper layer of the others.
-        sector = 0 if path.name.startswith("c.1.") else max(count_data_sectors(shard) - 2, 0)
-        path.write_bytes(overwrite_sectors(shard, sector))
-
-    pair.assert_equal_results()
-
-    wait_until(lambda: all(path.read_bytes() == shards[path] for path in shards), "all are intact")
