@@ -1,14 +1,24 @@
-"""Writes a result as a NetCDF-4 file."""
+"""Writes a result as a NetCDF-4 file.
 
-import itertools
+The NetCDF library writes the metadata. It serializes all writes and compression, so the values
+bypass it.
+"""
+
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+import h5py
 import netCDF4
-import numpy as np
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
+from nearcut.chunk_files import (
+    ChunkFiles,
+    Position,
+    allocate_file,
+    list_chunk_positions,
+    should_write_directly,
+)
 from nearcut.description import ResultDescription, ResultVariable
 from nearcut.frames import ResultBuffer
 from nearcut.output import OutputWriter
@@ -18,11 +28,21 @@ from nearcut.zarr_writer import COMPRESSION_LEVEL, ZarrWriter
 LIBRARY_LOCK: Any = NETCDF4_PYTHON_LOCK
 
 
+def read_chunk_offsets(array: h5py.Dataset) -> dict[tuple[int, ...], int]:
+    """Maps the first cell of each chunk to its offset in the file."""
+    if array.chunks is None:
+        return {(0,) * array.ndim: array.id.get_offset()}
+    offsets = {}
+    array.id.chunk_iter(lambda chunk: offsets.update({chunk.chunk_offset: chunk.byte_offset}))
+    return offsets
+
+
 class NetcdfWriter(OutputWriter):
     is_directory = False
 
     def __init__(self, description: ResultDescription, path: Path) -> None:
         self._description = description
+        self._path = path
         with LIBRARY_LOCK:
             self._file = netCDF4.Dataset(path, "w")
             self._file.set_fill_off()
@@ -36,21 +56,44 @@ class NetcdfWriter(OutputWriter):
 
     def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
         """First allocates the chunks in order, so the bytes do not depend on that of `buffers`."""
-        shape, chunk_shape = self._description.shape, self._description.chunk_shape
-        starts = [range(0, size, step) for size, step in zip(shape, chunk_shape, strict=True)]
-        for variable in self._description.variables:
-            for index in itertools.product(*starts):
+        description = self._description
+        for variable in description.variables:
+            for position in list_chunk_positions(description):
+                # The chunk's last cell also extends an unlimited dimension to its size.
+                ends = zip(
+                    self._get_origin(position),
+                    description.chunk_shape,
+                    description.shape,
+                    strict=True,
+                )
+                cell = tuple(min(start + step, size) - 1 for start, step, size in ends)
                 with LIBRARY_LOCK:
-                    self._file.variables[variable.name][index or ...] = 0
-        super().write_buffers(buffers)
-
-    def write_buffer(self, buffer: ResultBuffer) -> None:
-        with LIBRARY_LOCK:
-            self._file.variables[buffer.variable][buffer.index or ...] = buffer.data
+                    self._file.variables[variable.name][cell or ...] = 0
+        self.close()
+        with h5py.File(self._path, "r") as file:
+            offsets = {
+                variable.name: read_chunk_offsets(file[variable.name])
+                for variable in description.variables
+            }
+        is_direct = should_write_directly(description, self._path.parent)
+        allocate_file(path := str(self._path), self._path.stat().st_size, is_direct)
+        files = ChunkFiles(
+            description.chunk_shape,
+            lambda name, position: (path, offsets[name][self._get_origin(position)]),
+            is_direct,
+        )
+        files.write_buffers(buffers)
 
     def close(self) -> None:
         with LIBRARY_LOCK:
-            self._file.close()
+            if self._file.isopen():
+                self._file.close()
+
+    def _get_origin(self, position: Position) -> tuple[int, ...]:
+        return tuple(
+            index * size
+            for index, size in zip(position, self._description.chunk_shape, strict=True)
+        )
 
     def _get_chunk_options(self, description: ResultDescription) -> dict[str, Any]:
         if description.chunk_shape == description.shape and "time" not in description.sizes:
@@ -85,16 +128,21 @@ class CompressedNetcdfWriter(NetcdfWriter):
         super().__init__(description, path)
 
     def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
+        if not self._description.shape:
+            # HDF5 cannot compress a scalar.
+            super().write_buffers(buffers)
+            return
         self._scratch.write_buffers(buffers)
-        shape, chunk_shape = self._description.shape, self._description.chunk_shape
-        for variable, path in self._scratch.list_chunk_paths():
-            starts = np.array(path.name.split("."), int) * np.array(chunk_shape, int)
-            stops = np.minimum(starts + chunk_shape, shape)
-            chunk = np.fromfile(path, variable.dtype).reshape(chunk_shape)
-            values = chunk[tuple(map(slice, stops - starts))]
-            with LIBRARY_LOCK:
-                self._file[variable.name][tuple(map(slice, starts, stops)) or ...] = values
-            path.unlink()
+        self.close()
+        with h5py.File(self._path, "r+") as file:
+            arrays = {
+                variable.name: file[variable.name] for variable in self._description.variables
+            }
+            for array in arrays.values():
+                # Along an unlimited dimension, an array without values has the size 0.
+                array.resize(self._description.shape)
+            for name, position, content in self._scratch.compress_chunks():
+                arrays[name].id.write_direct_chunk(self._get_origin(position), content)
 
     def _get_chunk_options(self, description: ResultDescription) -> dict[str, Any]:
         options = {"compression": "zlib", "complevel": COMPRESSION_LEVEL, "chunk_cache": 1}

@@ -1,15 +1,14 @@
 """Streams a result to a path, which changes only when the result is complete and durable."""
 
 import abc
-import collections
 import contextlib
 import ctypes
 import os
 import sys
 import tempfile
 import threading
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import ClassVar
 
@@ -19,7 +18,6 @@ from nearcut.errors import InvalidQueryError
 from nearcut.frames import ResultBuffer
 from nearcut.stream import ResultStream
 
-MAX_PENDING_BUFFER_COUNT = 24
 SYNC_INTERVAL_SECONDS = 0.03
 # Concurrent calls of fsync share the commits of the file system's journal.
 SYNC_THREAD_COUNT = 16
@@ -35,27 +33,11 @@ class OutputWriter(abc.ABC):
         """Creates `path` with the metadata and the coordinates."""
 
     @abc.abstractmethod
-    def write_buffer(self, buffer: ResultBuffer) -> None: ...
-
     def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
         """Writes the whole result."""
-        write_buffers_in_background(buffers, self.write_buffer)
 
     @abc.abstractmethod
     def close(self) -> None: ...
-
-
-def write_buffers_in_background(
-    buffers: Iterable[ResultBuffer], write_buffer: Callable[[ResultBuffer], None]
-) -> None:
-    pending_writes: collections.deque[Future[None]] = collections.deque()
-    with ThreadPoolExecutor(max_workers=1) as executor:
-        for buffer in buffers:
-            pending_writes.append(executor.submit(write_buffer, buffer))
-            if len(pending_writes) > MAX_PENDING_BUFFER_COUNT:
-                pending_writes.popleft().result()
-        for pending_write in pending_writes:
-            pending_write.result()
 
 
 def sync_path(path: Path) -> None:

@@ -1,16 +1,22 @@
 """Writes a result as a Zarr v2 group with consolidated metadata."""
 
-import itertools
 import json
 import math
+import os
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 
+from nearcut.chunk_files import (
+    ChunkFiles,
+    Position,
+    allocate_file,
+    list_chunk_positions,
+    map_in_threads,
+    should_write_directly,
+)
 from nearcut.description import ResultDescription, ResultVariable
 from nearcut.errors import JsonObject
 from nearcut.frames import ResultBuffer
@@ -18,7 +24,8 @@ from nearcut.output import OutputWriter
 
 ZARR_FORMAT = 2
 COMPRESSION_LEVEL = 1
-COMPRESSION_THREAD_COUNT = 4
+# A chunk takes about twice its size while it is being compressed.
+MAX_COMPRESSING_BYTES = 2**26
 
 
 class ZarrWriter(OutputWriter):
@@ -26,8 +33,11 @@ class ZarrWriter(OutputWriter):
 
     def __init__(self, description: ResultDescription, path: Path) -> None:
         self._root = path
-        self._variables = description.variables
-        self._chunk_shape = description.chunk_shape
+        self._description = description
+        self._chunk_bytes = {
+            variable.name: math.prod(description.chunk_shape) * variable.dtype.itemsize
+            for variable in description.variables
+        }
         self._metadata = {
             ".zgroup": {"zarr_format": ZARR_FORMAT},
             ".zattrs": description.attributes,
@@ -45,28 +55,49 @@ class ZarrWriter(OutputWriter):
                 json.dumps(document, indent=2, default=lambda array: array.tolist())
             )
 
-    def write_buffer(self, buffer: ResultBuffer) -> None:
-        for position, origin, values in split_at_chunks(buffer, self._chunk_shape):
-            write_chunk_part(
-                self._get_chunk_path(buffer.variable, position), self._chunk_shape, origin, values
-            )
+    def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
+        is_direct = should_write_directly(self._description, self._root)
+        chunk_paths: dict[tuple[str, Position], str] = {}
+
+        def locate_chunk(name: str, position: Position) -> tuple[str, int]:
+            if (path := chunk_paths.get((name, position))) is None:
+                path = str(self._get_chunk_path(name, position))
+                allocate_file(path, self._chunk_bytes[name], is_direct)
+                chunk_paths[name, position] = path
+            return path, 0
+
+        ChunkFiles(self._description.chunk_shape, locate_chunk, is_direct).write_buffers(buffers)
 
     def close(self) -> None:
         """No file stays open between writes."""
 
-    def list_chunk_paths(self) -> list[tuple[ResultVariable, Path]]:
-        """Returns the written chunks of the data variables."""
-        return [
-            (variable, path)
-            for variable in self._variables
-            for path in sorted((self._root / variable.name).glob("[0-9]*"))
-        ]
+    def compress_chunks(self) -> Iterator[tuple[str, Position, bytes]]:
+        """Yields the shuffled and deflated chunks of data variables, and removes their files."""
 
-    def _describe_codecs(self, variable: ResultVariable) -> JsonObject:
-        return {}
+        def compress_chunk(chunk: tuple[ResultVariable, Position]) -> tuple[str, Position, bytes]:
+            variable, position = chunk
+            path = self._get_chunk_path(variable.name, position)
+            planes = np.fromfile(path, np.uint8).reshape(-1, variable.dtype.itemsize).T.copy()
+            path.unlink()
+            # On byte planes, a search for matches takes half of the time and gains nothing.
+            compressor = zlib.compressobj(COMPRESSION_LEVEL, strategy=zlib.Z_RLE)
+            return variable.name, position, compressor.compress(planes.data) + compressor.flush()
+
+        chunks = (
+            (variable, position)
+            for variable in self._description.variables
+            for position in list_chunk_positions(self._description)
+        )
+        max_thread_count = MAX_COMPRESSING_BYTES // max(self._chunk_bytes.values())
+        return map_in_threads(
+            compress_chunk, chunks, max(min(max_thread_count, os.cpu_count() or 1), 1)
+        )
 
     def _get_chunk_path(self, name: str, position: Sequence[int]) -> Path:
         return self._root.joinpath(name, ".".join(map(str, position)) or "0")
+
+    def _describe_codecs(self, variable: ResultVariable) -> JsonObject:
+        return {}
 
     def _add_array(
         self, variable: ResultVariable, shape: tuple[int, ...], chunk_shape: tuple[int, ...]
@@ -94,54 +125,11 @@ class CompressedZarrWriter(ZarrWriter):
 
     def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
         super().write_buffers(buffers)
-        with ThreadPoolExecutor(COMPRESSION_THREAD_COUNT) as executor:
-            list(executor.map(lambda chunk: compress_chunk(*chunk), self.list_chunk_paths()))
+        for name, position, content in self.compress_chunks():
+            self._get_chunk_path(name, position).write_bytes(content)
 
     def _describe_codecs(self, variable: ResultVariable) -> JsonObject:
         return {
             "compressor": {"id": "zlib", "level": COMPRESSION_LEVEL},
             "filters": [{"id": "shuffle", "elementsize": variable.dtype.itemsize}],
         }
-
-
-def compress_chunk(variable: ResultVariable, path: Path) -> None:
-    planes = np.fromfile(path, np.uint8).reshape(-1, variable.dtype.itemsize).T.copy()
-    path.write_bytes(zlib.compress(planes.data, COMPRESSION_LEVEL))
-
-
-def split_at_chunks(
-    buffer: ResultBuffer, chunk_shape: tuple[int, ...]
-) -> Iterator[tuple[tuple[int, ...], list[int], np.ndarray]]:
-    """Yields each overlapped chunk's position, the overlap's origin in it, and its values."""
-    axes = list(zip(buffer.index, chunk_shape, strict=True))
-    positions = (range(cells.start // size, (cells.stop - 1) // size + 1) for cells, size in axes)
-    for position in itertools.product(*positions):
-        starts = [
-            index * size - cells.start for index, (cells, size) in zip(position, axes, strict=True)
-        ]
-        overlap: Any = [
-            slice(max(start, 0), start + size)
-            for start, size in zip(starts, chunk_shape, strict=True)
-        ]
-        yield position, [max(-start, 0) for start in starts], buffer.data[(*overlap, ...)]
-
-
-def write_chunk_part(
-    path: Path, chunk_shape: tuple[int, ...], origin: list[int], values: np.ndarray
-) -> None:
-    """Writes the byte range that spans `values`, first reading any gaps between their rows."""
-    strides = [math.prod(chunk_shape[axis + 1 :]) * values.itemsize for axis in range(values.ndim)]
-    offset = sum(index * stride for index, stride in zip(origin, strides, strict=True))
-    last_offset = sum(
-        (size - 1) * stride for size, stride in zip(values.shape, strides, strict=True)
-    )
-    span = np.empty(last_offset + values.itemsize, np.uint8)
-    path.touch()
-    with path.open("r+b") as file:
-        file.truncate(math.prod(chunk_shape) * values.itemsize)
-        if span.size > values.nbytes:
-            file.seek(offset)
-            file.readinto(span.data)
-        np.ndarray(values.shape, values.dtype, span.data, strides=strides)[...] = values
-        file.seek(offset)
-        file.write(span.data)

@@ -1,0 +1,190 @@
+"""Writes result buffers into uncompressed chunks at known positions of files.
+
+journal/design/output-layout.md has the measurements behind the constants.
+"""
+
+import collections
+import contextlib
+import itertools
+import math
+import mmap
+import os
+import sys
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numpy as np
+
+from nearcut.description import ResultDescription
+from nearcut.frames import ResultBuffer
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+WRITE_THREAD_COUNT = 8
+MIN_GROUP_BYTES = 2**19
+CHUNK_LOCK_COUNT = 256
+MIN_DIRECT_RESULT_BYTES = 2**27
+MIN_DIRECT_WRITE_BYTES = 2**17
+PAGE_BYTES = 2**12
+HUGE_PAGE_BYTES = 2**21
+MAX_PARTIAL_PAGE_COUNT = 2048
+
+Position = tuple[int, ...]
+# Returns the file and the offset of a variable's chunk.
+ChunkLocator = Callable[[str, Position], tuple[str, int]]
+
+
+def map_in_threads(
+    function: Callable[[T], U], items: Iterable[T], thread_count: int
+) -> Iterator[U]:
+    """Unlike `Executor.map`, this holds only a few items and results at a time."""
+    pending: collections.deque[Future[U]] = collections.deque()
+    with ThreadPoolExecutor(thread_count) as executor:
+        for item in items:
+            pending.append(executor.submit(function, item))
+            if len(pending) > 2 * thread_count:
+                yield pending.popleft().result()
+        while pending:
+            yield pending.popleft().result()
+
+
+def list_chunk_positions(description: ResultDescription) -> Iterator[Position]:
+    sizes = zip(description.shape, description.chunk_shape, strict=True)
+    return itertools.product(*(range(math.ceil(size / step)) for size, step in sizes))
+
+
+def should_write_directly(description: ResultDescription, directory: Path) -> bool:
+    """On these local file systems, preallocation is instant and O_DIRECT has a low latency."""
+    if description.result_bytes < MIN_DIRECT_RESULT_BYTES or sys.platform != "linux":
+        return False
+    device = directory.stat().st_dev
+    return any(
+        line.split()[2] == f"{os.major(device)}:{os.minor(device)}"
+        and line.split(" - ")[1].split()[0] in ("ext4", "xfs")
+        for line in Path("/proc/self/mountinfo").read_text(errors="replace").splitlines()
+    )
+
+
+def split_at_chunks(
+    buffer: ResultBuffer, chunk_shape: tuple[int, ...]
+) -> Iterator[tuple[Position, list[int], np.ndarray]]:
+    """Yields each overlapped chunk's position, the overlap's origin in it, and its values."""
+    axes = list(zip(buffer.index, chunk_shape, strict=True))
+    positions = (range(cells.start // size, (cells.stop - 1) // size + 1) for cells, size in axes)
+    for position in itertools.product(*positions):
+        starts = [
+            index * size - cells.start for index, (cells, size) in zip(position, axes, strict=True)
+        ]
+        overlap: Any = [
+            slice(max(start, 0), start + size)
+            for start, size in zip(starts, chunk_shape, strict=True)
+        ]
+        yield position, [max(-start, 0) for start in starts], buffer.data[(*overlap, ...)]
+
+
+def group_buffers(buffers: Iterable[ResultBuffer]) -> Iterator[list[ResultBuffer]]:
+    group, byte_count = [], 0
+    for buffer in buffers:
+        group.append(buffer)
+        if (byte_count := byte_count + buffer.data.nbytes) >= MIN_GROUP_BYTES:
+            yield group
+            group, byte_count = [], 0
+    yield group
+
+
+class ChunkFiles:
+    """The files must exist with their full size; for direct writes, they should be allocated."""
+
+    def __init__(
+        self, chunk_shape: tuple[int, ...], locate_chunk: ChunkLocator, is_direct: bool
+    ) -> None:
+        self._chunk_shape = chunk_shape
+        self._cell_strides = [
+            math.prod(chunk_shape[axis + 1 :]) for axis in range(len(chunk_shape))
+        ]
+        self._locate_chunk = locate_chunk
+        self._is_direct = is_direct
+        # A write can read and rewrite the gaps between its rows, which belong to other buffers.
+        self._chunk_locks = [threading.Lock() for _ in range(CHUNK_LOCK_COUNT)]
+        self._thread_memory = threading.local()
+        # The ends of direct writes. In ext4, writing one excludes all direct writes of its file.
+        self._partial_pages: collections.deque[tuple[threading.Lock, str, int, np.ndarray]] = (
+            collections.deque()
+        )
+
+    def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
+        for _ in map_in_threads(self._write_group, group_buffers(buffers), WRITE_THREAD_COUNT):
+            if len(self._partial_pages) >= MAX_PARTIAL_PAGE_COUNT:
+                self._write_partial_pages()
+        self._write_partial_pages()
+
+    def _write_group(self, buffers: list[ResultBuffer]) -> None:
+        for buffer in buffers:
+            for position, origin, values in split_at_chunks(buffer, self._chunk_shape):
+                path, offset = self._locate_chunk(buffer.variable, position)
+                strides = [stride * values.itemsize for stride in self._cell_strides]
+                lock = self._chunk_locks[hash((path, offset)) % CHUNK_LOCK_COUNT]
+                offset += sum(index * stride for index, stride in zip(origin, strides, strict=True))
+                with lock:
+                    self._write_values(lock, path, offset, values, strides)
+
+    def _write_values(
+        self, lock: threading.Lock, path: str, offset: int, values: np.ndarray, strides: list[int]
+    ) -> None:
+        """Writes the byte range that spans `values`."""
+        span_bytes = values.itemsize + sum(
+            (size - 1) * stride for size, stride in zip(values.shape, strides, strict=True)
+        )
+        has_gaps = span_bytes > values.nbytes
+        if self._is_direct and not has_gaps and span_bytes >= MIN_DIRECT_WRITE_BYTES:
+            span = self._get_huge_page()[offset % PAGE_BYTES :][:span_bytes]
+            span.view(values.dtype).reshape(values.shape)[...] = values
+            begin, end = -offset % PAGE_BYTES, span_bytes - (offset + span_bytes) % PAGE_BYTES
+            write_bytes(path, offset + begin, span[begin:end], os.O_DIRECT)
+            for start, page in ((0, span[:begin]), (end, span[end:])):
+                if page.size:
+                    self._partial_pages.append((lock, path, offset + start, page.copy()))
+        elif has_gaps:
+            span = np.fromfile(path, np.uint8, span_bytes, offset=offset)
+            np.ndarray(values.shape, values.dtype, span.data, strides=strides)[...] = values
+            write_bytes(path, offset, span)
+        else:
+            write_bytes(path, offset, values.ravel().view(np.uint8))
+
+    def _write_partial_pages(self) -> None:
+        for _ in range(len(self._partial_pages)):
+            lock, path, offset, page = self._partial_pages.popleft()
+            with lock:
+                write_bytes(path, offset, page)
+
+    def _get_huge_page(self) -> np.ndarray:
+        """A direct write from a huge page is one segment for the disk instead of hundreds."""
+        if not hasattr(self._thread_memory, "page"):
+            mapping = mmap.mmap(-1, 2 * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
+            # A kernel may lack huge pages.
+            with contextlib.suppress(OSError):
+                mapping.madvise(mmap.MADV_HUGEPAGE)
+            memory = np.frombuffer(mapping, np.uint8)
+            self._thread_memory.page = memory[-memory.ctypes.data % HUGE_PAGE_BYTES :]
+        return self._thread_memory.page
+
+
+def write_bytes(path: str, offset: int, content: np.ndarray, flags: int = 0) -> None:
+    with open(
+        path, "r+b", buffering=0, opener=lambda name, mode: os.open(name, mode | flags)
+    ) as file:
+        file.seek(offset)
+        while content.size:
+            content = content[file.write(content.data) :]
+
+
+def allocate_file(path: str | Path, byte_count: int, is_direct: bool) -> None:
+    with open(path, "ab", buffering=0) as file:
+        if is_direct:
+            os.posix_fallocate(file.fileno(), 0, byte_count)
+        else:
+            file.truncate(byte_count)
