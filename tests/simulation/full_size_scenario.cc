@@ -112,10 +112,14 @@ Figures compute_figures(const World& world) {
   std::ranges::sort(latencies);
   const double seconds = to_seconds(world.events.get_time());
   const double needed_bytes = count_needed_bytes(world.clients, world.shape.steps_per_task);
+  // The jobs are sorted by descending size.
+  const double shorter_half_bytes = count_needed_bytes(
+      std::span(world.clients).last(kJobCount / 2 + 1), world.shape.steps_per_task);
   return {{"seconds", seconds},
           {"seconds_over_limit", seconds * bytes_per_second / needed_bytes},
           {"read_over_needed", disk_bytes / needed_bytes},
           {"median_over_total", latencies[latencies.size() / 2] / seconds},
+          {"median_limit_over_total", shorter_half_bytes / bytes_per_second / seconds},
           {"tail_fraction", 1 - to_seconds(finish_times[node_count * 9 / 10]) / seconds},
           {"max_over_equal_share", max_share_ratio},
           {"reconnect_count", reconnect_count}};
