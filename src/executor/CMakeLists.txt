@@ -1,2 +1,3 @@
 add_nearcut_module(executor nearcut_replica nearcut_result nearcut_schedule)
 add_protobuf_sources(executor profile.proto query.proto)
+link_pkg_config_packages(executor libzstd)

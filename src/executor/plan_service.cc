@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "catalog/records/dataset_codec.h"
 #include "executor/capacity.h"
+#include "executor/dataset_transfer.h"
 #include "executor/exceptions.h"
 #include "executor/message_types.h"
 #include "executor/query.pb.h"
@@ -323,9 +324,9 @@ Result<Dataset> PlanService::fetch_dataset(const Specification& specification,
   query_wire::PlanInputRequest request;
   request.set_plan_key(specification.plan_key());
   request.set_dataset_name(name);
-  NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response,
+  NEARCUT_ASSIGN_OR_RETURN(IncomingMessage response,
                            fetch_plan_input(request, coordinator_node_id));
-  return parse_dataset(as_string_view(response.payload.get_bytes()));
+  return unpack_dataset(std::move(response.payload));
 }
 
 Result<std::string> PlanService::fetch_query_text(const Specification& specification,
@@ -394,8 +395,9 @@ Result<std::shared_ptr<const PlanService::PlanInput>> PlanService::share_dataset
   }
   NEARCUT_ASSIGN_OR_RETURN(Reservation reservation,
                            reserve_request_memory(estimate_metadata_memory_bytes(dataset)));
-  auto input = std::make_shared<const PlanInput>(
-      PlanInput{std::move(reservation), copy_to_block(as_byte_span(serialize_dataset(dataset)))});
+  NEARCUT_ASSIGN_OR_RETURN(Block packed, pack_dataset(dataset));
+  auto input =
+      std::make_shared<const PlanInput>(PlanInput{std::move(reservation), std::move(packed)});
   const std::scoped_lock lock(sent_datasets_mutex_);
   sent_datasets_[key] = input;
   return input;

@@ -62,7 +62,7 @@ class PlanService {
  private:
   using Specification = query_wire::PlanSpecification;
 
-  /// A part of a query text, or a serialized dataset.
+  /// A part of a query text, or a packed dataset.
   struct PlanInput {
     Reservation reservation;
     Block bytes;

@@ -9,7 +9,7 @@
 namespace nearcut {
 
 /// The version of all messages between nodes.
-inline constexpr std::uint32_t kProtocolVersion = 4;
+inline constexpr std::uint32_t kProtocolVersion = 5;
 
 /// Orders the handshake messages that one process has sent.
 struct HandshakeStamp {
