@@ -10,6 +10,8 @@ namespace {
 
 TEST(DatasetTransferTest, SendsAFineGridInAQuarterOfItsSize) {
   Dataset dataset = describe_synthetic_dataset(10'304, 0.01, /*seed=*/1).value();
+  dataset.name = dataset.uuid = "sst";
+  dataset.version = 1;
   dataset.extents = {{{0, 10'304}, "first"}};
   const std::string bytes = serialize_dataset(dataset);
 
