@@ -7,6 +7,7 @@ binary runs the same queries alternately.
 import argparse
 import contextlib
 import datetime
+import itertools
 import os
 import statistics
 import tempfile
@@ -23,6 +24,7 @@ from bench.common import (
     create_argument_parser,
     evict_page_cache,
     generate_dataset,
+    get_min_quality,
     list_shard_files,
     log_progress,
     make_main_job,
@@ -46,6 +48,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--data", nargs="+", choices=SPACINGS, default=list(SPACINGS))
     parser.add_argument("--ratios", nargs="+", type=float, default=[4, 5, 50])
+    parser.add_argument("--min-qualities", nargs="+", type=int, default=[4])
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--baseline", type=Path, help="the nearcut binary to compare with")
     return parser.parse_args()
@@ -96,15 +99,20 @@ def load_generated_data(clusters: list[Cluster], seed: int) -> Verifier:
     reference = MainJobReference(nearcut.connect(clusters[-1].config_path), "january")
 
     def verify_answer(query: JsonObject, answer: xr.Dataset) -> None:
-        january = make_main_job(JANUARY, resolution=query["filters"][2]["resolution"])
+        january = make_main_job(
+            JANUARY,
+            min_quality=get_min_quality(query),
+            resolution=query["filters"][2]["resolution"],
+        )
         for name, expected in reference.compute_answer(january).items():
             assert_values_match(answer[name].values[0], expected, MAX_KELVIN, name)
 
     return verify_answer
 
 
-def make_query(dataset: str, ratio: float) -> JsonObject:
-    query = make_main_job(JANUARY, resolution=round(ratio * SPACINGS[dataset], 6), dataset=dataset)
+def make_query(dataset: str, ratio: float, min_quality: int = 4) -> JsonObject:
+    resolution = round(ratio * SPACINGS[dataset], 6)
+    query = make_main_job(JANUARY, min_quality=min_quality, resolution=resolution, dataset=dataset)
     query["filters"][-1]["resample"] = "month"
     return query | {"box": {}}
 
@@ -164,8 +172,9 @@ def main() -> None:
             else:
                 verify_answer = load_generated_data(clusters, arguments.seed)
             os.sync()
-            for ratio in arguments.ratios:
-                label, query = f"{dataset} {ratio:g}", make_query(dataset, ratio)
+            for ratio, min_quality in itertools.product(arguments.ratios, arguments.min_qualities):
+                label = f"{dataset} ratio={ratio:g} quality>={min_quality}"
+                query = make_query(dataset, ratio, min_quality)
                 figures[label] = measure_query(clusters, query, arguments.repeats, verify_answer)
                 log_progress(f"{label}: {figures[label]}")
     print_figures(figures)

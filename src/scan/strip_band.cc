@@ -177,23 +177,31 @@ class ChunkLoader {
                                 bool may_keep_residuals, Strip& strip) {
     const std::size_t row_count = input_.window.rows.end;
     Cell* const cells = get_free_cells();
-    for (Reader& reader : readers) {
-      reader.start_strip(index);
-      const std::size_t first_residual = reader.get_residual_index();
-      const bool keeps_residuals = may_keep_residuals && !reader.omits_zeros();
-      const DifferenceRows<Cell> rows =
-          reader.read_rows(row_count, keeps_residuals ? cells : nullptr);
-      if (rows.residuals == nullptr) {
+    Reader& reader = readers.front();
+    reader.start_strip(index);
+    const std::size_t first_residual = reader.get_residual_index();
+    const bool keeps_residuals = may_keep_residuals && !reader.omits_zeros();
+    const DifferenceRows<Cell> rows =
+        reader.read_rows(row_count, keeps_residuals ? cells : nullptr);
+    if (rows.residuals == nullptr) {
+      return false;
+    }
+    if (keeps_residuals) {
+      strip.cells = rows.residuals;
+      strip.last_row = &band_.last_rows[(band_.strip_count - 1) * kStripWidth];
+      std::fill_n(strip.last_row, kStripWidth, *rows.predictions ^ band_.bias);
+      keep_cells(rows.residuals - cells + reader.get_residual_index() - first_residual);
+      return true;
+    }
+    if (readers.size() == 1) {
+      Kernels::template write_rows<Missing::kept>(rows, cells, kStripWidth);
+    } else {
+      readers.back().start_strip(index);
+      const DifferenceRows<Cell> lower_rows = readers.back().read_rows(row_count);
+      if (lower_rows.residuals == nullptr) {
         return false;
       }
-      if (keeps_residuals) {
-        strip.cells = rows.residuals;
-        strip.last_row = &band_.last_rows[(band_.strip_count - 1) * kStripWidth];
-        std::fill_n(strip.last_row, kStripWidth, *rows.predictions ^ band_.bias);
-        keep_cells(rows.residuals - cells + reader.get_residual_index() - first_residual);
-        return true;
-      }
-      Kernels::template write_rows<Missing::kept>(rows, cells, kStripWidth);
+      write_layers(Kernels(), rows, lower_rows, cells);
     }
     keep_cells(row_count * kStripWidth);
     return true;

@@ -206,6 +206,27 @@ class StripSums {
   __m512d weights_[kPartCount];
 };
 
+[[NEARCUT_AVX512_VBMI2]] inline void write_layers(Avx512Kernels,
+                                                  const DifferenceRows<std::uint16_t> upper,
+                                                  const DifferenceRows<std::uint16_t> lower,
+                                                  std::uint16_t* cells) {
+  DecodedRows upper_rows{_mm512_load_si512(upper.predictions), upper.residuals};
+  DecodedRows lower_rows{_mm512_load_si512(lower.predictions), lower.residuals};
+  for (std::size_t first_row = 0; first_row < upper.row_count; first_row += 64) {
+    for (std::uint64_t bits = Avx512Kernels::find_occupied_rows(upper, first_row) |
+                              Avx512Kernels::find_occupied_rows(lower, first_row);
+         bits != 0; bits &= bits - 1) {
+      const std::size_t row = first_row + _tzcnt_u64(bits);
+      _mm512_store_si512(
+          cells + row * kStripWidth,
+          _mm512_mask_mov_epi16(
+              lower_rows.read_row(row, load_mask(lower.presence + row), lower.presence[row]),
+              load_mask(upper.validity + row),
+              upper_rows.read_row(row, load_mask(upper.presence + row), upper.presence[row])));
+    }
+  }
+}
+
 [[NEARCUT_AVX512_VBMI2]] inline void clear_strip(Avx512Kernels, const BandRows& rows,
                                                  const Strip& strip) {
   for (double* const sums : {rows.values + strip.column, rows.weights + strip.column}) {

@@ -149,26 +149,60 @@ struct Avx512Kernels : Avx2Kernels {
     }
   }
 
+  /// Returns a bit for each of up to 64 rows from `first_row` on that has a residual or a valid
+  /// cell.
+  template <typename T>
+  [[NEARCUT_AVX512_VBMI2]] static std::uint64_t find_occupied_rows(const DifferenceRows<T>& rows,
+                                                                   std::size_t first_row) {
+    const std::uint64_t existing_rows =
+        _bzhi_u64(UINT64_MAX, std::min<std::size_t>(rows.row_count - first_row, 64));
+    std::uint64_t occupied_rows = 0;
+#pragma GCC unroll 4
+    for (std::size_t row = 0; row < 64; row += 16) {
+      const auto lanes = static_cast<__mmask16>(existing_rows >> row);
+      const __m512i words = _mm512_maskz_loadu_epi32(lanes, rows.presence + first_row + row) |
+                            _mm512_maskz_loadu_epi32(lanes, rows.validity + first_row + row);
+      __mmask16 bits = _mm512_test_epi32_mask(words, words);
+      asm("" : "+k"(bits));  // See convert_mask_to_bits().
+      occupied_rows |= std::uint64_t{bits} << row;
+    }
+    return occupied_rows;
+  }
+
+  template <Missing kMissing, typename T>
+  [[NEARCUT_AVX512_VBMI2]] static void write_row(Word presence, Word validity, T fill,
+                                                 __m512i* values, const Residual<T>*& residuals,
+                                                 T* destination) {
+    constexpr std::size_t kLaneCount = 64 / sizeof(Residual<T>);
+    constexpr Word kLaneBits = ~Word{0} >> (kStripWidth - kLaneCount);
+#pragma GCC unroll 4
+    for (std::size_t x = 0; x < kStripWidth; x += kLaneCount, ++values) {
+      *values = add_residuals(*values, presence >> x & kLaneBits, residuals);
+      store_cells<kMissing>(*values, validity >> x, fill, destination + x);
+    }
+  }
+
   template <Missing kMissing, typename T>
   [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<T> rows, T* destination,
                                                   std::size_t row_stride) {
-    constexpr std::size_t kLaneCount = 64 / sizeof(Residual<T>);
-    constexpr Word kLaneBits = ~Word{0} >> (kStripWidth - kLaneCount);
     const Residual<T>* residuals = rows.residuals;
-    __m512i values[kStripWidth / kLaneCount];
+    __m512i values[kStripWidth * sizeof(Residual<T>) / 64];
     std::memcpy(values, rows.predictions, sizeof(values));
+    if constexpr (kMissing == Missing::filled) {
 #pragma GCC unroll 2
-    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
-      const Word presence = rows.presence[row];
-      const Word validity = rows.validity[row];
-      if (kMissing == Missing::kept && (presence | validity) == 0) {
-        continue;
+      for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+        write_row<kMissing>(rows.presence[row], rows.validity[row], rows.fill, values, residuals,
+                            destination);
       }
-#pragma GCC unroll 4
-      for (std::size_t x = 0; x < kStripWidth; x += kLaneCount) {
-        __m512i& part = values[x / kLaneCount];
-        part = add_residuals(part, presence >> x & kLaneBits, residuals);
-        store_cells<kMissing>(part, validity >> x, rows.fill, destination + x);
+    } else {
+      // A branch per row would often be mispredicted.
+      for (std::size_t first_row = 0; first_row < rows.row_count; first_row += 64) {
+        for (std::uint64_t bits = find_occupied_rows(rows, first_row); bits != 0;
+             bits &= bits - 1) {
+          const std::size_t row = first_row + _tzcnt_u64(bits);
+          write_row<kMissing>(rows.presence[row], rows.validity[row], rows.fill, values, residuals,
+                              destination + row * row_stride);
+        }
       }
     }
     std::memcpy(rows.predictions, values, sizeof(values));
