@@ -45,3 +45,24 @@ unknown scale alike; trying each combination fixed VY5 and removed two special c
 A float32 value equals its shortest decimal. Casting every constant to float32, as NumPy does, was rejected: `x >= 1e-60` would
 keep zeros, and `x >= 0.500000001` would keep 0.5. Applying the rule to histogram edges too was a wrong guess: it moved 161 of 1,500
 bins of the OSTIA sample away from `numpy.histogram`, so histograms keep float64 edges.
+
+## Checks
+
+1,276 random chains of the analysis filters, half of them shuffled, shortened or without `variables`, ran on 0.2.0 and on the
+bound plan. 1,156 gave the same variables and attributes, and values within 1e-7; both versions refused the other 120.
+
+## Planning time
+
+`planning_benchmark` gives the CPU time of `plan_query()` on 10,290 days. These are the ranges of three alternating runs, in
+microseconds, on a busy 32-core machine.
+
+| Query | 0.2.0 | Now |
+|---|---|---|
+| A small map, 0.25 degrees | 110 to 140 | 116 to 154 |
+| The same box at 0.01 degrees | 1,117 to 1,247 | 378 to 415 |
+| A point series, 0.25 degrees | 61 to 66 | 74 to 83 |
+| A point series, 0.01 degrees | 117 to 124 | 137 to 161 |
+| The brief's query | 11,210 to 11,717 | 11,047 to 11,691 |
+
+Small plans take about 20 microseconds longer than before. The fine grid gained because selecting a box no longer copies the whole
+axes or scans the latitudes. About half of the brief's time is the regrid weights. At 11 ms per node it was left as it is.

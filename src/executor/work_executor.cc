@@ -14,7 +14,7 @@ constexpr std::size_t kMaxThreadCount = std::numeric_limits<std::size_t>::max();
 constexpr std::size_t kMaxInlinePartialBytes = 16 * kKibibyte;
 
 bool has_external_reducer(const QueryPlan& plan) {
-  return plan.stages[*plan.merge_stage_index].plan->get_external_memory_bytes() > 0;
+  return plan.stages[*plan.merge_stage_index].traits.is_external;
 }
 
 }  // namespace

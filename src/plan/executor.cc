@@ -306,9 +306,7 @@ class WorkRunner {
   /// Other members of the scan then run this work's filters, so those must not block. A merge stage
   /// writes nothing before its input has ended.
   [[nodiscard]] bool can_share_prefix() const {
-    const auto runs_in_other_process = [](const Stage& stage) {
-      return stage.plan->get_external_memory_bytes() > 0;
-    };
+    const auto runs_in_other_process = [](const Stage& stage) { return stage.traits.is_external; };
     return member_ != nullptr && plan_.merge_stage_index && plan_.sources.size() == 1 &&
            work_.output != WorkOutput::cut_stream &&
            std::ranges::none_of(pipeline_.stages, runs_in_other_process);

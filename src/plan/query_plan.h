@@ -135,8 +135,7 @@ struct QueryPlan {
 };
 
 /// Validates `query_text` and plans it, in time proportional to the axis lengths. Names in
-/// `pinned_versions`, from an earlier plan of the query, resolve to those versions. The text enters
-/// the computation id as it is, so it should be the output of format_json().
+/// `pinned_versions`, from an earlier plan of the query, resolve to those versions.
 [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> plan_query(
     std::string_view query_text, const PlanCatalog& catalog,
     const PinnedVersions& pinned_versions = {});

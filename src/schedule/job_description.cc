@@ -42,7 +42,7 @@ bool can_share_scans(const QueryPlan& plan, const ChainProfile& profile) {
   double filter_nanoseconds = 0;
   for (std::size_t index = 0; index < profile.task_stage_count; ++index) {
     // A filter in another process can block within a buffer, where a member cannot leave its scan.
-    if (plan.stages[index].plan->get_external_memory_bytes() > 0) {
+    if (plan.stages[index].traits.is_external) {
       return false;
     }
     filter_nanoseconds += profile.stage_nanoseconds[index];
@@ -95,7 +95,7 @@ ChainProfile build_chain_profile(const QueryPlan& plan) {
     const double cell_count =
         stream_bytes / std::max(1.0, static_cast<double>(get_cell_bytes(*stage.input_schema)));
     profile.stage_nanoseconds.push_back(cell_count * stage.plan->get_nanoseconds_per_input_cell());
-    if (stage.plan->get_external_memory_bytes() > 0 && index < profile.task_stage_count) {
+    if (stage.traits.is_external && index < profile.task_stage_count) {
       profile.registered_filters.emplace_back(index, stage.name);
     }
   }

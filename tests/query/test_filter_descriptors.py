@@ -29,7 +29,7 @@ def test_manual_has_one_table_per_filter():
 
 @pytest.fixture(scope="module")
 def dataset(cluster, tmp_path_factory):
-    dimensions, values = ("time", "level", "lat", "lon"), np.ones((40, 2, 2, 2))
+    dimensions, values = ("time", "level", "lat", "lon"), np.full((40, 2, 2, 2), 290.0)
     attributes = {"units": "K", "standard_name": "sea_surface_temperature"}
     coordinates = {
         "time": xr.date_range("2020-01-01", periods=40),
