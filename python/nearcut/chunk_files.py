@@ -174,12 +174,14 @@ class ChunkFiles:
 
 
 def write_bytes(path: str, offset: int, content: np.ndarray, flags: int = 0) -> None:
-    with open(
-        path, "r+b", buffering=0, opener=lambda name, mode: os.open(name, mode | flags)
-    ) as file:
-        file.seek(offset)
+    """A file object would make more system calls, each of which hands over the GIL."""
+    descriptor = os.open(path, os.O_WRONLY | getattr(os, "O_BINARY", 0) | flags)
+    try:
+        os.lseek(descriptor, offset, os.SEEK_SET)
         while content.size:
-            content = content[file.write(content.data) :]
+            content = content[os.write(descriptor, content.data) :]
+    finally:
+        os.close(descriptor)
 
 
 def allocate_file(path: str | Path, byte_count: int, is_direct: bool) -> None:
