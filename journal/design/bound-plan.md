@@ -46,6 +46,18 @@ A float32 value equals its shortest decimal. Casting every constant to float32, 
 keep zeros, and `x >= 0.500000001` would keep 0.5. Applying the rule to histogram edges too was a wrong guess: it moved 161 of 1,500
 bins of the OSTIA sample away from `numpy.histogram`, so histograms keep float64 edges.
 
+The rule costs nothing where a variable is compared with a constant or with another float32 variable. Other discontinuous
+operations now round their float32 operands. These are the mask's nanoseconds per cell on 10 million values with two decimals, the
+best of three runs on a busy machine:
+
+| Condition | 0.2.0 | Rounding each cell | With a vectorized test per 64 cells |
+|---|---|---|---|
+| `a >= 0.95` | 0.15 | 0.13 | 0.13 |
+| `a * 2 > b` | 0.69 | 4.8 | 1.9 |
+| `floor(a) > 3` | 1.0 | 6.6 | 2.3 |
+| `floor(a * 10) > 3`, where a tenth of the cells are at a threshold | 1.2 | 15 | 18 |
+| `a % 1 < 0.5` | 31 | 52 | 45 |
+
 ## Checks
 
 1,276 random chains of the analysis filters, half of them shuffled, shortened or without `variables`, ran on 0.2.0 and on the

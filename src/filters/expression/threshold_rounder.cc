@@ -30,6 +30,33 @@ double find_nearest_threshold(Opcode opcode, double left, double right) {
   }
 }
 
+/// Returns false only if no cell of one validity word is near a threshold of `opcode` without
+/// equalling it. Unlike the rounding itself, this test is vectorized.
+bool may_need_rounding(Opcode opcode, PackingErrorBound bound, const std::uint64_t* left_values,
+                       const std::uint64_t* right_values) {
+  const auto has_near_cell = [&](const auto& find_threshold) {
+    double near_count = 0;
+#pragma omp simd reduction(+ : near_count)
+    for (std::size_t cell = 0; cell < kCellsPerValidityWord; ++cell) {
+      const auto left = std::bit_cast<double>(left_values[cell]);
+      const double distance =
+          std::abs(left - find_threshold(left, std::bit_cast<double>(right_values[cell])));
+      const double is_different = distance > 0 ? 1 : 0;
+      near_count += distance <= bound.absolute + bound.relative * std::abs(left) ? is_different : 0;
+    }
+    return near_count > 0;
+  };
+  if (is_comparison(opcode)) {
+    return has_near_cell([](double /*left*/, double right) { return right; });
+  }
+  // Adding and subtracting this rounds to an integer. Numbers that are too large for that have an
+  // error bound above the distance.
+  constexpr double kRoundingShift = 0x1.8p52;
+  return (opcode != Opcode::floor && opcode != Opcode::ceiling) ||
+         has_near_cell(
+             [](double left, double /*right*/) { return left + kRoundingShift - kRoundingShift; });
+}
+
 }  // namespace
 
 std::size_t count_rounded_operands(Opcode opcode) {
@@ -55,6 +82,11 @@ void ThresholdRounder::round_operands(std::size_t instruction_index, OperandSlot
   std::uint64_t* const left_slot = slots.first;
   std::uint64_t* const right_slot = left_slot + (get_operand_count(opcode) - 1) * slots.stride;
   for (std::size_t cell = 0; cell < slots.word_count * kCellsPerValidityWord; ++cell) {
+    if (cell % kCellsPerValidityWord == 0 &&
+        !may_need_rounding(opcode, bound, left_slot + cell, right_slot + cell)) {
+      cell += kCellsPerValidityWord - 1;
+      continue;
+    }
     const auto left = std::bit_cast<double>(left_slot[cell]);
     const auto right = std::bit_cast<double>(right_slot[cell]);
     const double threshold = find_nearest_threshold(opcode, left, right);
@@ -97,8 +129,8 @@ double ThresholdRounder::round_dividend(const Instruction& instruction, double d
 }
 
 bool ThresholdRounder::equals_threshold(const Origins& origins, double value, double threshold) {
-  if (origins.empty()) {
-    return false;
+  if (origins.empty() || value == threshold) {
+    return !origins.empty();
   }
   if (equal_values_.size() == kMaxCachedRangeCount) {
     equal_values_.clear();
@@ -108,7 +140,7 @@ bool ThresholdRounder::equals_threshold(const Origins& origins, double value, do
     entry->second = find_equal_values(origins, threshold);
   }
   const ValueRange range = entry->second;
-  return value == threshold || (range.inclusive_min < range.inclusive_max && range.contains(value));
+  return range.inclusive_min < range.inclusive_max && range.contains(value);
 }
 
 bool ThresholdRounder::are_operands_equal(const Instruction& instruction, double left, double right,
