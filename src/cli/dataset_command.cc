@@ -75,7 +75,8 @@ void print_dataset(const Json& dataset) {
     rows.push_back({"variable " + name, join_names(properties)});
   }
   rows.push_back({"size", format_byte_size(dataset.at("uncompressed_bytes"))});
-  for (const char* key : {"segment_shape", "chunk_shape", "segment_count", "allowed_users"}) {
+  for (const char* key :
+       {"segment_shape", "chunk_shape", "quality_variable", "segment_count", "allowed_users"}) {
     if (!dataset.at(key).empty()) {
       rows.push_back({key, format_value(dataset.at(key))});
     }

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "grid/time_segments.h"
+#include "storage/quality_layers.h"
 #include "storage/shard_descriptor.h"
 #include "stream/buffer.h"
 
@@ -34,6 +35,15 @@ std::shared_ptr<Dataset> make_stored_dataset(const Dataset& dataset, const TimeE
               .layout = dataset.layout,
               .extents = {{get_stored_time(extent), extent.generation}}});
   stored->layout.segment_shape = get_stored_shape(dataset, extent);
+  // These decide which layers are prefetched.
+  if (const std::optional<std::size_t> index = find_quality_variable(dataset)) {
+    const DatasetVariable& quality = dataset.variables[*index];
+    stored->quality_variable_name = stored->variables[*index].name = quality.name;
+    if (const auto levels = quality.attributes.find("flag_values");
+        levels != quality.attributes.end()) {
+      stored->variables[*index].attributes.insert(*levels);
+    }
+  }
   if (!dataset.version_stamps.empty()) {
     stored->version_stamps = {dataset.version_stamps.back()};
   }
@@ -172,6 +182,7 @@ class ExtentReader final : public RegionReader {
     for (const std::size_t index : stored_scan.variable_indices) {
       DatasetVariable& variable = stored->variables[index];
       variable.stored_type = *find_stored_type(dataset_, *extent_, index);
+      variable.is_flag = dataset_.variables[index].is_flag;
       for (const Packing& packing :
            find_packings(dataset_.variables[index].packings, shard_time_)) {
         variable.packings.emplace_back(packing).time_begin += extent_->stored_offset;

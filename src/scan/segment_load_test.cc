@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <cmath>
+
 #include "storage/test_support.h"
 
 namespace nearcut::storage_test {
@@ -54,6 +56,29 @@ TEST_F(SegmentLoadTest, LoadsOnlyTheChunksOfItsRegions) {
 TEST_F(SegmentLoadTest, LoadsAShardThatItsRegionsCoverOnce) {
   EXPECT_EQ(load_columns({{0, 150}, {250, 400}}), file_bytes);
   EXPECT_EQ(load_columns({{0, 400}}), 0);
+}
+
+TEST_F(SegmentLoadTest, LoadsOnlyTheUpperLayerForAMaskThatEqualsIt) {
+  Dataset dataset = make_dataset({24}, 100, 400, {{24, 100, 400}, {1, 100, 100}},
+                                 {DataType::float64, DataType::int8});
+  dataset.uuid = "layered";
+  dataset.variables[1].name = dataset.quality_variable_name = "quality";
+  local.write_dataset(dataset, [random = std::mt19937_64(1)](const CellIndex& cell) mutable {
+    return cell.variable == 0 ? random() : cell.lat % 2 * 4 + random() % 2;
+  });
+  std::vector<DiskFile> files;
+  for (const ShardDescriptor& shard : list_shards(dataset)) {
+    files.push_back(get_value(local.store->open_raw_shard(shard.key)));
+    get_value(files.back().evict_cached_pages());
+  }
+  SegmentLoad load;
+  load.add_region({std::make_shared<Dataset>(dataset), {0, 1}, {{1, 4, HUGE_VAL, true}}}, {},
+                  {{0, 24}, 0, {0, 100}, {0, 400}});
+
+  const auto size = static_cast<std::int64_t>(files[0].get_size());
+  EXPECT_NEAR(load.load_chunks(*local.store), 0.5 * size, 0.02 * size);
+  EXPECT_FALSE(files[0].is_cached({size / 4, size / 4 + 1}));
+  EXPECT_FALSE(files[1].is_cached({0, 1}));
 }
 
 TEST_F(SegmentLoadTest, IgnoresAMissingShard) {

@@ -88,6 +88,8 @@ def pair(cluster, dataset_name, tmp_path):
 
 
 def test_a_mask_on_the_best_levels_reads_only_the_upper_layer(pair):
+    descriptions = [pair.cluster.run_json("dataset", "show", name) for name in pair.names]
+    assert [entry["quality_variable"] for entry in descriptions] == ["quality_level", None]
     pair.assert_equal_results()
     assert pair.get_read_ratio() < 0.5
 

@@ -1092,6 +1092,7 @@ components:
         segment_shape: *counts
         segment_step_counts: *counts
         chunk_shape: *counts
+        quality_variable: {type: [string, "null"]}
         run_length: *count
         segment_count: *count
         extents:
