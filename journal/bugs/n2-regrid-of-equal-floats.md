@@ -7,6 +7,7 @@
 **Cause.** Only means of integers were corrected for rounding.
 
 **Fix.** Each mean of floating-point values is clamped to the extremes of its valid input (`value_bounds.cc`).
+[A later change](../design/fused-path.md#means-of-floats) measured and removed most of its cost.
 
 **Cost.** A regrid of other than 8-bit and 16-bit integers makes a second pass over its input, and reserves one more
 buffer per variable. Not measured.

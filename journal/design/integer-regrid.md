@@ -1,5 +1,7 @@
 # Integer sums along longitude
 
+[fused-path.md](fused-path.md) has since removed this arithmetic, because it made the bits of a cell depend on the box.
+
 ## Problem
 
 The regrid took 19% of the main job with AVX2, because it converts every int16 to float64, four at a time.

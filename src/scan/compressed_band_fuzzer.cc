@@ -22,7 +22,7 @@ Bytes repeat_pattern(ByteSpan pattern, std::size_t byte_count) {
 /// Returns the joined frames of one panel, followed by their padding.
 Bytes encode_pattern(ByteSpan pattern, BlockShape shape, DataType type, bool has_layers) {
   const std::size_t element_bytes = get_element_bytes(type);
-  const std::size_t byte_count = get_cell_count(shape) * element_bytes;
+  const std::size_t byte_count = shape.lat * shape.lon * element_bytes;
   const Bytes values = repeat_pattern(pattern, byte_count);
   Bytes bytes(ChunkFramesWriter::kMaxHeaderBytes + get_max_layered_bytes(byte_count) +
               kCodecPaddingBytes);
