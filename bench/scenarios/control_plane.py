@@ -4,13 +4,16 @@ Needs root and cgroup v1. With --observe, it only measures a running cluster, on
 while the operator injects a fault.
 """
 
+import base64
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import tempfile
 import time
+import tomllib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,10 +22,11 @@ from bench.catalog_load import CatalogLoad
 from bench.common import create_argument_parser, log_progress, measure_seconds, print_figures
 from bench.limited_disks import create_control_group
 from harness.cluster import Cluster, JsonObject, has_exited, start_cluster, wait_until
-from harness.etcd import read_etcd_counters
+from harness.etcd import call_etcd_member, read_etcd_counters
 from harness.faults import find_etcd_leader
 
 MEMBER_COUNT = 3
+LEASE_RECORD_KEY = b"catalog/lease/v1/configuration"
 QUOTA_PERIOD_MICROSECONDS = 50_000
 WRITE_RATE = 10
 # One rack of the target holds 50 of its 1,000 nodes.
@@ -179,11 +183,27 @@ class Experiment:
             ingest.result()
         return figures
 
+    def _select_rack(self) -> list[JsonObject]:
+        """Like a declared rack, it has one witness, one relay and one gateway."""
+        response = call_etcd_member(self._members[0], "kv/range", key=LEASE_RECORD_KEY)
+        record = base64.b64decode(response["kvs"][0]["value"])
+        witness_ids = {text.decode() for text in re.findall(rb"storage-\d+", record)}
+        nodes = self._cluster.get_nodes("storage")
+        config = tomllib.loads(Path(nodes[0]["config_path"]).read_text())
+        relay_ids = {relay.split("@")[0] for relay in config.get("catalog_relays", [])}
+        rack_size = round(RACK_FRACTION * len(self._cluster.get_nodes("storage", "compute")))
+        return [
+            *[node for node in nodes if node["id"] in witness_ids - relay_ids][:1],
+            *[node for node in nodes if node["id"] in relay_ids - witness_ids][:1],
+            *[node for node in nodes if node["id"] not in relay_ids | witness_ids][3:rack_size],
+            self._cluster.get_nodes("compute")[-1],
+        ]
+
     def rack_loss(self) -> JsonObject:
-        """The rack has a relay. It returns before its replicas would be restored elsewhere."""
+        """The rack is paused, and returns before its replicas would be restored elsewhere."""
         figures: JsonObject = {}
-        node_count = len(self._cluster.get_nodes("storage", "compute"))
-        rack = self._cluster.get_nodes("storage")[3:][: max(1, round(RACK_FRACTION * node_count))]
+        rack = self._select_rack()
+        self._load.endpoints.pop()
         with self._record_case(figures, WRITE_RATE):
             time.sleep(2)
             with contextlib.ExitStack() as stack:

@@ -12,7 +12,7 @@ import numpy as np
 
 from bench.catalog_load import CatalogLoad
 from bench.common import create_argument_parser, log_progress, measure_seconds, print_figures
-from harness.cluster import Cluster, JsonObject, start_cluster
+from harness.cluster import Cluster, JsonObject, start_cluster, wait_until
 from harness.etcd import call_etcd_member
 
 DATASET_PREFIX = b"catalog/data/v1/datasets/"
@@ -42,10 +42,10 @@ def fill_catalog(cluster: Cluster, dataset_count: int, user_count: int) -> None:
     user = read_value(member, b"catalog/users/user-00000")
     names = [b"sst-analysis-%08d" % index for index in range(dataset_count)]
     # Nodes cache a version under its generation, which is field 5 of its record.
-    (generation,) = re.findall(rb"\x2a\x20([0-9a-f]{32})", dataset)
+    (generation,) = re.findall(rb"\x2a\x18([0-9a-f]{24})", dataset)
     records = {
         DATASET_PREFIX + name: dataset.replace(TEMPLATE_NAME, name).replace(
-            generation, secrets.token_hex(16).encode()
+            generation, secrets.token_hex(12).encode()
         )
         for name in names
     }
@@ -93,8 +93,15 @@ def main() -> None:
         log_progress(str(figures))
         for node in cluster.get_nodes("storage", "compute"):
             cluster.kill_node(node)
-        start_seconds = measure_seconds(cluster.start)
-        figures["restarted"] = measure_cluster(cluster) | {"start_seconds": start_seconds}
+        # Storage nodes answer queries at once, but are ready only after a check of every version.
+        start_time = time.monotonic()
+        with cluster.spawn("cluster", "up", "--dir", cluster.directory) as process:
+            wait_until(CatalogLoad(cluster.config_path).run_small_query, "a query succeeds")
+            first_query_seconds = time.monotonic() - start_time
+            process.kill()
+        figures["restarted"] = measure_cluster(cluster) | {
+            "first_query_seconds": first_query_seconds
+        }
         name = f"sst-analysis-{arguments.datasets - 1:08}"
         assert cluster.query({"dataset": name})["sst"].equals(
             cluster.query({"dataset": TEMPLATE_NAME.decode()})["sst"]

@@ -78,10 +78,12 @@ def lose_writes(cluster, member, disk_state):
         (directory / "member/snap/db").write_bytes(b"x" * MEBIBYTE)
     if disk_state == "torn":
         with max(directory.glob("member/wal/*.wal")).open("r+b") as log:
+            # A log that the start guard has created is not preallocated, and ends without zeros.
+            end_offset = 0
             while size := int.from_bytes(log.read(8)[:7], "little"):
-                log.seek((size + 7) // 8 * 8, os.SEEK_CUR)
-            log.seek(-8, os.SEEK_CUR)
-            log.write((4096).to_bytes(8, "little") + b"x" * 1000)
+                end_offset = log.seek((size + 7) // 8 * 8, os.SEEK_CUR)
+            log.seek(end_offset)
+            log.write((4096).to_bytes(8, "little") + (b"x" * 1000).ljust(4096, b"\0"))
 
 
 @pytest.mark.parametrize("disk_state", ["stale", "empty"])
