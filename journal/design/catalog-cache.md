@@ -1,5 +1,8 @@
 # The cached catalog
 
+[catalog-relays.md](catalog-relays.md) has since replaced the refresh and the watch of every node, and
+[catalog-memory.md](catalog-memory.md) the memory estimate.
+
 ## Problem
 
 Queries must run, and nodes must restart, while etcd has no quorum. Yet a query that follows an

@@ -75,7 +75,6 @@ the segments have not left their nodes since the job began.
 
 - 200 gateways send each witness 800 small requests per second. This is computed, not measured.
 - A removed node is assumed to be stopped. Otherwise, losing most witnesses for good would block writes.
-- A gateway without etcd copies the whole catalog for each write.
 
 ## Revisions across a rollback of etcd
 
@@ -207,3 +206,4 @@ watch began at 72, so the cache got the publication without the commit. The prot
 | Compare the whole state | Chosen. A watch applies events only to its own copy, after etcd has returned exactly that copy for its revision. The cache takes whole states from it. |
 
 The comparison replaces the load after a broken watch. It adds a second one if that revision was compacted, or if the node had lost etcd.
+For a large catalog, it now covers only [the recent changes](catalog-relays.md#the-loops).

@@ -40,6 +40,11 @@ class TimeoutHistory {
     route.next_probe_time = Clock::now() + kProbeInterval;
   }
 
+  bool has_last_try_timed_out(const std::string& source_host, const std::string& endpoint) {
+    const std::scoped_lock lock(mutex_);
+    return routes_.contains({source_host, endpoint});
+  }
+
   /// Admits one comparison per kProbeInterval with an unreachable member, and all with others.
   bool admit_comparison(const std::string& source_host, const std::string& endpoint) {
     const std::scoped_lock lock(mutex_);
@@ -346,6 +351,9 @@ Result<Json> EtcdClient::call_method(std::string_view method, const Json& reques
   };
   ReadComparison comparison(request, options_.endpoints.size(), call_compared_member);
   for (std::size_t try_count = 1;; ++try_count) {
+    if (try_count < options_.endpoints.size()) {
+      skip_silent_endpoints();
+    }
     const Clock::time_point start_time = Clock::now();
     const std::size_t index = endpoint_index_;
     const auto remaining_time = std::chrono::ceil<milliseconds>(deadline - start_time);
@@ -426,6 +434,19 @@ Result<HttpResponse> EtcdClient::send_within_limit(const HttpRequest& request) {
   --running_try_count_;
   try_finished_.notify_one();
   return response;
+}
+
+/// Spares this client the timeout with which another one of the process has found a silent member.
+void EtcdClient::skip_silent_endpoints() {
+  std::size_t first_index = endpoint_index_;
+  for (std::size_t offset = 0; offset < options_.endpoints.size(); ++offset) {
+    const std::size_t index = (first_index + offset) % options_.endpoints.size();
+    if (!get_timeout_history().has_last_try_timed_out(options_.source_host,
+                                                      options_.endpoints[index])) {
+      endpoint_index_.compare_exchange_strong(first_index, index);
+      return;
+    }
+  }
 }
 
 /// Returns false if a concurrent call has skipped the member already.

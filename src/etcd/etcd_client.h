@@ -156,6 +156,7 @@ class EtcdClient {
  private:
   Result<Json> read_page(Json& request, std::optional<std::chrono::milliseconds> timeout);
   Result<HttpResponse> send_within_limit(const HttpRequest& request);
+  void skip_silent_endpoints();
   bool skip_endpoint(std::size_t failed_index);
 
   const EtcdOptions options_;
