@@ -496,13 +496,16 @@ bool join_period_tiles(QueryPlan& plan, const WorkSize& size) {
 }
 
 /// Lets one task finish the whole periods of each window, and compute the partials of its other
-/// periods, if a window typically has whole periods and the query has enough windows.
+/// periods, if a window typically has whole periods and the query is large.
 bool separate_period_tiles(QueryPlan& plan, const TimeGroups& periods) {
+  // Edge segments start after the tasks, and a small query would notice their round trips.
+  constexpr std::uint64_t kMinChunkBytes = 512 * kMebibyte;
   const Edges& windows = plan.task_tiling.time_edges;
   const std::int64_t tile_count =
       plan.result_tiling.get_tile_count() / (std::ssize(plan.result_tiling.time_edges) - 1);
   if (2 * periods.get_largest_size({0, periods.get_group_count()}) > get_largest_extent(windows) ||
-      static_cast<double>(tile_count * (std::ssize(windows) - 1)) < kTargetTaskCount) {
+      (static_cast<double>(tile_count * (std::ssize(windows) - 1)) < kTargetTaskCount &&
+       plan.chunk_bytes < kMinChunkBytes)) {
     return false;
   }
   plan.result_tiling.time_edges = separate_shared_periods(windows, periods);
