@@ -179,7 +179,8 @@ class LoadRunner:
             disk_count = len(self._cluster.get_nodes("storage"))
             figures["disk_limit_seconds"] = needed_bytes / (disk_count * disk_rate)
         slowest = max(answers, key=lambda answer: answer.seconds)
-        if job_id := slowest.statistics.get("job_id"):
+        job_id = slowest.statistics.get("job_id")
+        if job_id and self._arguments.profile:
             log_progress(self._cluster.run("job", "profile", job_id).stdout)
             figures["profile"] = self._client.job(job_id).get_profile()
         return figures
@@ -203,6 +204,12 @@ def parse_arguments() -> argparse.Namespace:
         type=int,
         default=0,
         help="the rate of each node's disk. Locally, control groups impose it, which needs root.",
+    )
+    parser.add_argument(
+        "--profile",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help="print the profile of each large load, which needs nodes of 0.3.0 or later",
     )
     parser.add_argument("--small-rate", type=float, default=20, help="queries per second")
     parser.add_argument("--small-seconds", type=float, default=10)
