@@ -56,12 +56,14 @@ from other work, and each figure is one run. The manual has [the table](../../do
 
 | | ddc321e | Relays |
 |---|---|---|
-| A new cluster | Not started after 120 s | `healthy` after 8 to 11 s (four runs), for 1,300 to 1,500 requests and 2,000 events |
+| A new cluster | Not started after 120 s | `healthy` after 8 to 11 s (five runs), for 1,300 to 1,500 requests and 2,000 to 2,300 events |
 | Storage nodes, of 30, with a connection to a paused etcd (`test_catalog_relays.py`) | 30 | The relays, and an occasional probe |
 | Placement changes during the first ingest and all faults | | 0 |
 
 Nothing was run with more than 150 nodes. What grows with the nodes is one registration, one mount record and one replica report
 each per start, about 10 requests, and the idle watch of each gateway. From 100 to 150 nodes, the idle load stayed at 39 requests per second.
+With 100 gateways it was 88, mostly their probes of the members, whose interval grows with the cluster. A start after a power cut cost
+etcd 5.3 CPU seconds with 100 nodes and 7.7 with 150, which extrapolates to about 50 with 1,000, or 8 s of six cores.
 
 ## What stands in the way of a p99 of 2 s
 
@@ -73,6 +75,7 @@ until its lease record is replaced, about 6 s later. No write failed.
 
 - A refresh first waited 5 s before it gave up a watch on a paused member, and followers got changes only with their relay's check each
   second. The p99 beside a paused leader was 3.7 s.
+- A transaction that had timed out during the election was repeated at the paused leader. Skipping that member lowered the p99 from 3.0 to 2.4 s.
 - One successful probe of etcd first ended the following. That happens whenever etcd returns during a probe, so two are needed.
 - The first "rack" of the benchmark had consecutive ids, and 155 of 263 writes failed at the witnesses' timeout. Without declared racks,
   the first nodes that register become the witnesses, so it probably held three of them.

@@ -38,21 +38,21 @@ Result<bool> was_etcd_emptied(EtcdClient& etcd, const std::string& identity) {
 
 }  // namespace
 
-RefusalAnnouncer::RefusalAnnouncer(const NodeContext& context,
-                                   std::function<void()> on_false_catalog)
+CatalogConflictReporter::CatalogConflictReporter(const NodeContext& context,
+                                                 std::function<void()> on_conflicting_identity)
     : etcd_(make_etcd_options(context.config)),
       context_(context),
-      on_false_catalog_(std::move(on_false_catalog)) {
+      on_conflicting_identity_(std::move(on_conflicting_identity)) {
   task_.start("catalog-refusal", kInterval, [this](const std::stop_token&) -> Status {
     if (const Status conflict = catalog_.check_conflict(); !conflict) {
       NEARCUT_RETURN_IF_ERROR(announce_refusal(conflict.error()));
     }
-    detect_false_catalog();
+    detect_conflicting_identity();
     return {};
   });
 }
 
-Status RefusalAnnouncer::announce_refusal(const Error& conflict) {
+Status CatalogConflictReporter::announce_refusal(const Error& conflict) {
   Json status = convert_to_json(record_);
   status.update(describe_catalog_conflict(conflict));
   status.update({{"catalog_revision", catalog_.get_revision()}, {"is_live", false}});
@@ -71,13 +71,13 @@ Status RefusalAnnouncer::announce_refusal(const Error& conflict) {
   return {};
 }
 
-void RefusalAnnouncer::detect_false_catalog() {
-  // A relay that finds a false catalog exits, which ends the following.
+void CatalogConflictReporter::detect_conflicting_identity() {
+  // A relay that finds a conflicting identity exits, which ends the following.
   if (context_.relay != nullptr && context_.relay->is_following()) {
     return;
   }
   if (!has_data(catalog_) && catalog_.is_synchronized() && is_catalog_lost(etcd_).value_or(false)) {
-    on_false_catalog_();
+    on_conflicting_identity_();
   }
 }
 

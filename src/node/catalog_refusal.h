@@ -15,23 +15,24 @@ namespace nearcut {
 
 /// Announces this node's refusal in the background, until destruction. The referenced objects must
 /// outlive it.
-class RefusalAnnouncer {
+class CatalogConflictReporter {
  public:
-  /// Calls `on_false_catalog` if this node has created or joined a new catalog without data, while
-  /// another node knows the one that etcd has lost.
-  RefusalAnnouncer(const NodeContext& context, std::function<void()> on_false_catalog);
-  ~RefusalAnnouncer() { etcd_.stop(); }
+  /// Calls `on_conflicting_identity` if this node has created or joined a new catalog without data,
+  /// while another node knows the one that etcd has lost.
+  CatalogConflictReporter(const NodeContext& context,
+                          std::function<void()> on_conflicting_identity);
+  ~CatalogConflictReporter() { etcd_.stop(); }
 
  private:
   [[nodiscard]] Status announce_refusal(const Error& conflict);
-  void detect_false_catalog();
+  void detect_conflicting_identity();
 
   /// The node's main client writes nothing to a refused etcd.
   EtcdClient etcd_;
   const NodeContext& context_;
   const CatalogCache& catalog_ = context_.catalog;
   const NodeRecord& record_ = context_.self;
-  const std::function<void()> on_false_catalog_;
+  const std::function<void()> on_conflicting_identity_;
   PeriodicTask task_;
 };
 

@@ -100,8 +100,8 @@ class Node {
   ~Node();
 
   Status serve_until_signal(const ShutdownSignals& signals);
-  /// See RefusalAnnouncer.
-  bool has_false_catalog() const { return has_false_catalog_; }
+  /// See CatalogConflictReporter.
+  bool has_conflicting_identity() const { return has_conflicting_identity_; }
 
  private:
   Status create_catalog();
@@ -117,7 +117,7 @@ class Node {
   std::atomic<bool> is_stopping_ = false;
   bool has_started_empty_ = false;
   bool may_create_catalog_ = config_.role == NodeRole::storage;
-  std::atomic<bool> has_false_catalog_ = false;
+  std::atomic<bool> has_conflicting_identity_ = false;
   std::jthread exit_thread_{std::bind_front(&Node::exit_if_disk_blocks_shutdown, this)};
   NodeRecord record_;
   NodeMemory memory_{layout_};
@@ -166,8 +166,8 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
   };
   const NodeRegistration registration(make_etcd_options(config_), *catalog_, *membership_, record_,
                                       relay_client_.get(), stop_superseded_node);
-  const RefusalAnnouncer announcer(*context_, [this] {
-    has_false_catalog_ = true;
+  const CatalogConflictReporter announcer(*context_, [this] {
+    has_conflicting_identity_ = true;
     request_shutdown();
   });
   log_info("node '{}' serves at {}: transport_address={} memory={} worker_threads={}", record_.id,
@@ -370,7 +370,7 @@ Status run_node(const NodeConfig& config) {
   {
     Node node(config, layout, disks);
     NEARCUT_RETURN_IF_ERROR(node.serve_until_signal(signals));
-    if (!node.has_false_catalog()) {
+    if (!node.has_conflicting_identity()) {
       return {};
     }
   }
