@@ -143,7 +143,7 @@ Result<std::vector<std::string>> append_days(EtcdClient& etcd, DataCatalog& cata
   for (std::int64_t day = 0; day < kDayCount; ++day) {
     // The version that the previous append superseded has had its day of retention.
     NEARCUT_RETURN_IF_ERROR(remove_records(
-        catalog,
+        catalog, dataset.name,
         {[](const IngestRecord&) { return false; }, [](const VersionRecord&) { return true; }},
         load_version));
     const std::string generation = generate_random_hex(16);
