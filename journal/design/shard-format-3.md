@@ -87,8 +87,8 @@ shifted over 91 days, with `sst` and its quality. "Generated" is 128 days in the
 | CPU time of the ingest client, or of `generate` | 0.82; 0.94 | 1.10; 1.11 | 1.01; 1.05 | 1 |
 
 CPU times are medians of two or three alternated runs, and vary by about 20%. Disk bytes are one run each, and include whatever both replicas
-read. The real main job read 137 MB with one seed and 183 MB with the other, where a time mean with the same mask read 140 and 143 MB. A
-repeated task on the second replica would explain that, but it was not confirmed. The client needs 1.08 to 1.13 times as long for the single real day.
+read. The 183 MB of the real main job with the second seed were an outlier, probably of hedged tasks: six more alternated runs with that seed read
+134 to 139 MB against 368 to 373, which is **1 / 2.73**, in 0.45 to 0.61 against 0.99 to 1.14 CPU seconds. The client needs 1.08 to 1.13 times as long for the single real day.
 
 **Queries that need both layers miss their target.** Decoding two layers takes 2.3 times the samples of one, because each row has two bitmaps
 and two expansions, whatever their density. The read buffer is not the cause: with 384 KiB or none instead of 2 MiB, the samples of
