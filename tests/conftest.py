@@ -21,7 +21,7 @@ def pytest_collection_modifyitems(items):
             continue
         if expected_failure := item.get_closest_marker("xfail"):
             reason = expected_failure.kwargs["reason"]
-            item.add_marker(pytest.mark.xfail(run=False, reason=reason), append=False)
+            item.add_marker(pytest.mark.xfail(run=False, reason=reason), append=False)  # noqa: TID251
         else:
             item.add_marker(pytest.mark.skip(reason="the control of a test that is not run"))
 

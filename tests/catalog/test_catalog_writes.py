@@ -3,16 +3,16 @@
 import time
 
 import numpy as np
-import pytest
 
 from harness.disk_faults import create_disk_faults
 from harness.gateway import list_gateway_clients
 from harness.source_files import write_random_series, write_source_file
 from harness.testing.catalog_faults import empty_etcd
+from harness.testing.marks import expect_bug
 from harness.testing.small_clusters import generate_dataset, start_small_cluster
 
 
-@pytest.mark.xfail(reason="VB7: the first write saves the catalog", raises=AssertionError)
+@expect_bug("VB7: the first write saves the catalog", "monotonic() - start_time < 5")
 def test_first_write_does_not_wait_for_the_disk_of_the_gateway():
     with (
         create_disk_faults() as faults,
@@ -26,7 +26,7 @@ def test_first_write_does_not_wait_for_the_disk_of_the_gateway():
         assert time.monotonic() - start_time < 5
 
 
-@pytest.mark.xfail(reason="VB8: a backup has outdated part states", raises=AssertionError)
+@expect_bug("VB8: a backup has outdated part states", "assert has_version or")
 def test_last_part_commits_or_fails_after_a_restore_from_a_backup(tmp_path):
     paths = write_random_series(tmp_path, 1, np.arange(8), np.arange(8))
     command = ["ingest", "sst", *paths, "--segment-shape", "4,4,4", "--part"]
@@ -45,7 +45,7 @@ def test_last_part_commits_or_fails_after_a_restore_from_a_backup(tmp_path):
         assert has_version or result.returncode != 0
 
 
-@pytest.mark.xfail(reason="VB9: the hint ignores the catalog's limit", raises=AssertionError)
+@expect_bug("VB9: the hint ignores the catalog's limit", '"undoes that" not in')
 def test_deletion_offers_only_a_restore_that_fits_into_the_catalog(tmp_path):
     with start_small_cluster(2, 1, memory="64MiB") as cluster:
         for value in (1, 2):

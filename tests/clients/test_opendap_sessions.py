@@ -18,6 +18,7 @@ import xarray as xr
 
 from harness.gateway import add_user, list_gateway_clients
 from harness.source_files import write_source_file
+from harness.testing.marks import expect_bug
 
 DAYS = [0, 1, 3, 4, 5]
 REFUSAL = b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 2\r\n\r\n{}"
@@ -145,8 +146,8 @@ def test_client_without_cookies_reads_after_an_append_of_a_variable(
         "versions/1/",
         pytest.param(
             "",
-            marks=pytest.mark.xfail(
-                reason="U1: xarray opens the URL again without its cookie", raises=AssertionError
+            marks=expect_bug(
+                "U1: xarray opens the URL again without its cookie", "[0, 0].item() == 3"
             ),
         ),
     ],
@@ -187,9 +188,7 @@ def test_opening_fails_without_the_attributes(gateway, dataset_name, fault):
     assert process.returncode != 0 and "open the dataset again" in process.stderr
 
 
-@pytest.mark.xfail(
-    reason="C8: without cookies, a failed .das is not detected", raises=AssertionError, strict=True
-)
+@expect_bug("C8: without cookies, a failed .das is not detected", ".returncode != 0", strict=True)
 @pytest.mark.usefixtures("ingest_days")
 def test_opening_fails_without_the_attributes_and_cookies(gateway, dataset_name):
     with start_faulty_link(gateway, "refuse", drops_cookies=True) as link:

@@ -13,6 +13,7 @@ import xarray as xr
 
 from harness.cluster import NEARCUT_BINARY, wait_until
 from harness.stream_proxy import start_stream_proxy
+from harness.testing.marks import expect_bug
 
 
 @pytest.mark.parametrize(
@@ -168,9 +169,9 @@ nearcut.connect().dataset("{tiled_dataset}").select().to_zarr("{output_path}")
     assert xr.open_zarr(output_path).sizes["time"] == 40
 
 
-@pytest.mark.xfail(
-    reason="C14: without RENAME_EXCHANGE, a commit is two renames",
-    raises=AssertionError,
+@expect_bug(
+    "C14: without RENAME_EXCHANGE, a commit is two renames",
+    "assert output_path.exists()",
     strict=True,
 )
 def test_store_survives_a_kill_without_rename_exchange(cluster, tiled_dataset, tmp_path):

@@ -14,6 +14,7 @@ from harness.etcd import call_etcd_member
 from harness.faults import enter_network_namespace, partition_node
 from harness.gateway import list_gateway_clients
 from harness.testing.catalog_faults import request_datasets, run_catalog_command, spawn_node
+from harness.testing.marks import expect_bug
 from harness.testing.proxies import run_node_behind_proxy
 from harness.testing.scenarios.scenario import requires_partitions
 
@@ -138,7 +139,7 @@ def test_corrupt_missed_event_is_not_served():
 
 
 @requires_partitions
-@pytest.mark.xfail(reason="O6: no second member can confirm the read", raises=AssertionError)
+@expect_bug("O6: no second member can confirm the read", "CORRUPT_LIMIT not in")
 def test_gateway_that_reaches_only_the_corrupt_member_serves_no_corrupt_record():
     with contextlib.ExitStack() as cleanup:
         cleanup.enter_context(enter_network_namespace())

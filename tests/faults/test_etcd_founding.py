@@ -22,6 +22,7 @@ from harness.testing.catalog_faults import (
     spawn_node,
     wait_for_member_status,
 )
+from harness.testing.marks import expect_bug
 from harness.testing.proxies import run_node_behind_proxy
 
 
@@ -176,9 +177,9 @@ def test_rollback_is_noticed_although_the_witnesses_of_the_write_are_empty():
         wait_until(lambda: request_datasets(cluster).status == 200, "the gateway answers")
 
 
-@pytest.mark.xfail(
-    reason="U16: all running processes have the state of a cluster after a power loss",
-    raises=AssertionError,
+@expect_bug(
+    "U16: all running processes have the state of a cluster after a power loss",
+    'b"sst" not in response',
 )
 def test_rollback_is_noticed_although_the_witnesses_have_old_disks():
     with start_cluster(3, 1) as cluster, contextlib.ExitStack() as cleanup:
@@ -201,9 +202,9 @@ def test_rollback_is_noticed_although_the_witnesses_have_old_disks():
             time.sleep(0.1)
 
 
-@pytest.mark.xfail(
-    reason="U6: all running processes have the state of a new cluster",
-    raises=(AssertionError, TimeoutError),
+@expect_bug(
+    "U6: all running processes have the state of a new cluster",
+    "request_datasets(cluster).status == 503",
 )
 def test_two_empty_storage_nodes_serve_no_new_catalog():
     with start_cluster(3, 1) as cluster, contextlib.ExitStack() as cleanup:

@@ -8,6 +8,7 @@ import pytest
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import count_replicas, wait_until_replicated
 from harness.testing.catalog_faults import empty_etcd, run_catalog_command
+from harness.testing.marks import expect_bug
 from harness.testing.retention import (
     SETTINGS,
     back_up_catalog,
@@ -17,7 +18,12 @@ from harness.testing.retention import (
 )
 
 DISK_BYTES = 4 << 20
-VN4 = pytest.mark.xfail(reason="VN4: the reconciliation needs a saved copy", strict=True)
+VN4 = expect_bug(
+    "VN4: the reconciliation needs a saved copy",
+    "until version 1 has expired",
+    "wait_until_replicated(cluster)",
+    strict=True,
+)
 
 
 @pytest.mark.opt_in

@@ -11,6 +11,7 @@ from harness.cluster import start_cluster, wait_until
 from harness.replicas import count_replicas, get_replication, wait_until_replicated
 from harness.source_files import write_source_file
 from harness.testing.catalog_faults import empty_etcd, read_key, run_catalog_command, spawn_node
+from harness.testing.marks import expect_bug
 from harness.testing.retention import (
     SETTINGS,
     back_up_catalog,
@@ -103,7 +104,9 @@ def back_up_before_undone_merge(cluster):
     cluster.run("dataset", "restore", "feed", "--version", 1)
 
 
-@pytest.mark.xfail(reason="O2: the prefix would end a tail of version 4", raises=RuntimeError)
+@expect_bug(
+    "O2: the prefix would end a tail of version 4", "and with it every segment, is unreadable"
+)
 def test_backup_that_lacks_an_undone_merge_is_readable(cluster):
     back_up_before_undone_merge(cluster)
     ingest_days(cluster, [5], "--append")
@@ -163,7 +166,7 @@ def test_version_with_intact_files_is_readable_after_its_successor_expired(clust
     assert read_values(cluster) == [*range(5)]
 
 
-@pytest.mark.xfail(reason="VB4: no copy of the catalog shows the expiry", raises=RuntimeError)
+@expect_bug("VB4: no copy of the catalog shows the expiry", "unreadable segment in dataset")
 def test_version_with_intact_files_is_readable_without_any_snapshot(cluster):
     back_up_before_expired_undo(cluster)
 
@@ -172,7 +175,7 @@ def test_version_with_intact_files_is_readable_without_any_snapshot(cluster):
     assert read_values(cluster, version=1) == [*range(5)]
 
 
-@pytest.mark.xfail(reason="VZ7: the restore uses the expired successor", raises=RuntimeError)
+@expect_bug("VZ7: the restore uses the expired successor", "unreadable segment in dataset")
 def test_version_with_intact_files_can_be_restored_without_any_snapshot(cluster):
     back_up_before_expired_undo(cluster)
     restore_without_snapshots(cluster)
@@ -196,7 +199,7 @@ def test_repeated_restore_uses_the_copy_from_before_the_first_one(cluster):
     assert read_values(cluster) == [*range(5)]
 
 
-VB3 = pytest.mark.xfail(reason="VB3: later steps were corrected", raises=TimeoutError)
+VB3 = expect_bug("VB3: later steps were corrected", "until the dataset is readable")
 
 
 @pytest.mark.parametrize(
@@ -268,7 +271,7 @@ def test_version_that_the_backup_extends_is_readable_without_any_snapshot(cluste
     assert read_values(cluster, version=1) == [*range(5)]
 
 
-@pytest.mark.xfail(reason="O1: no copy of the catalog shows the expiry", raises=AssertionError)
+@expect_bug("O1: no copy of the catalog shows the expiry", '["state"] == "healthy"')
 def test_expired_version_degrades_no_group_without_any_snapshot(cluster):
     ingest_days(cluster, [4], "--update", offset=100)
     back_up_catalog(cluster)
@@ -281,7 +284,7 @@ def test_expired_version_degrades_no_group_without_any_snapshot(cluster):
     assert get_replication(cluster)["state"] == "healthy"
 
 
-@pytest.mark.xfail(reason="O2: no copy of the catalog shows the append", raises=RuntimeError)
+@expect_bug("O2: no copy of the catalog shows the append", "unreadable segment in dataset")
 def test_backup_that_lacks_an_expired_append_is_readable_without_any_snapshot(cluster):
     back_up_catalog(cluster)
     ingest_days(cluster, range(5, 8), "--append")
@@ -329,7 +332,7 @@ def test_restore_prefers_the_copy_of_its_node_after_an_expiry(cluster):
     assert not list_retired_versions(cluster)
 
 
-@pytest.mark.xfail(reason="TM8: the backup registers the gateway again", raises=AssertionError)
+@expect_bug("TM8: the backup registers the gateway again", "assert not read_key(")
 def test_gateway_that_was_removed_after_the_backup_stays_removed():
     with start_cluster(2, 2, settings=SETTINGS) as cluster:
         kept, removed = cluster.get_nodes("compute")

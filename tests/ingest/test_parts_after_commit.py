@@ -5,6 +5,7 @@ import pytest
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import get_node_states
 from harness.testing.ingest import make_source, write_netcdf
+from harness.testing.marks import expect_bug
 
 
 @pytest.fixture
@@ -35,7 +36,11 @@ def test_the_last_part_with_segments_names_an_outdated_part(cluster, dataset_nam
         ingest_parts(cluster, dataset_name, 4, [2])
 
 
-@pytest.mark.xfail(strict=True, reason="VW2: a repeated part is recorded as part of a new ingest")
+@expect_bug(
+    "VW2: a repeated part is recorded as part of a new ingest",
+    "but no version is committed",
+    strict=True,
+)
 def test_the_next_ingest_succeeds_after_a_repeated_part(cluster, dataset_name):
     ingest_parts(cluster, dataset_name, 6, [1, 2, 3, 3])
 

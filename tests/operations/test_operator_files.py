@@ -20,6 +20,7 @@ from harness.cluster import (
     wait_until,
 )
 from harness.gateway import GatewayClient
+from harness.testing.marks import expect_bug
 
 INVENTORY_PATH = REPOSITORY_DIRECTORY / "examples/inventory.toml"
 
@@ -39,7 +40,7 @@ def test_missing_authority_certificate_does_not_replace_its_key(tmp_path):
     assert (tmp_path / "credentials/ca.key").read_bytes() == expected
 
 
-@pytest.mark.xfail(reason="VZ6: only the first certificate is checked", raises=AssertionError)
+@expect_bug("VZ6: only the first certificate is checked", 'if has_exited(node["pid"])] == []')
 def test_truncated_second_certificate_stops_no_node():
     with start_cluster(2, 1) as cluster:
         nodes = cluster.get_nodes()

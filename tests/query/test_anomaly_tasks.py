@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="H13: `anomaly` keeps the time axis undivided"
+from harness.testing.marks import expect_bug
+
+OPEN_BUG = expect_bug(
+    "H13: `anomaly` keeps the time axis undivided", 'plan["task_count"] > 1', strict=True
 )
 
 

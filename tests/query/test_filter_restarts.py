@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.testing.filter_variants import make_query, register_variant
+from harness.testing.marks import expect_bug
 from harness.testing.small_clusters import generate_dataset, start_small_cluster
 
 pytestmark = pytest.mark.opt_in
@@ -27,8 +28,6 @@ def measure_cpu_seconds(memory, concurrent_count):
         return cluster.get_cpu_seconds() - initial_seconds
 
 
-@pytest.mark.xfail(
-    reason="LQ4: the filter pool holds too few idle processes", raises=AssertionError, strict=False
-)
+@expect_bug("LQ4: the filter pool holds too few idle processes", "assert measure_cpu_seconds(")
 def test_small_nodes_reuse_filter_processes():
     assert measure_cpu_seconds("192MiB", 2) < 2 * measure_cpu_seconds("1GiB", 1)

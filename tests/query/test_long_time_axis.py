@@ -5,6 +5,7 @@ import pytest
 
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import list_gateway_clients
+from harness.testing.marks import expect_bug
 from harness.testing.small_clusters import MEBIBYTE, write_hourly_file
 
 STEP_COUNT = 745_000
@@ -29,10 +30,8 @@ def test_dataset_is_shown_and_corrected(own_cluster):
     own_cluster.assert_peak_memory_within(512 * MEBIBYTE)
 
 
-@pytest.mark.xfail(
-    reason="US3: a description with all times exceeds the pool 'request'",
-    raises=AssertionError,
-    strict=True,
+@expect_bug(
+    "US3: a description with all times exceeds the pool 'request'", "429 == 200", strict=True
 )
 @pytest.mark.parametrize("path", ["/v1/datasets/hourly?coordinates=true", "/opendap/hourly.dds"])
 def test_dataset_is_described_with_its_coordinates(own_cluster, path):

@@ -16,6 +16,7 @@ import pytest
 
 from harness.cluster import exceeds_memory_limit, wait_until
 from harness.gateway import ResultStream, add_user, list_gateway_clients
+from harness.testing.marks import expect_bug
 from harness.testing.small_clusters import (
     MEBIBYTE,
     POINT_QUERY,
@@ -192,9 +193,9 @@ def test_stride_after_many_points_is_planned(alice):
     assert try_request(alice, "POST", "/v1/explain", query) == 200
 
 
-@pytest.mark.xfail(
-    reason="S2: the memory bound of tasks with millions of regions takes minutes",
-    raises=AssertionError,
+@expect_bug(
+    "S2: the memory bound of tasks with millions of regions takes minutes",
+    '"/v1/explain", make_query(*SLOW_FILTERS), 10)',
     run=os.environ.get("NEARCUT_RUN_KNOWN_BUGS") == "1",
 )
 def test_chain_with_many_regions_is_explained_promptly(alice):

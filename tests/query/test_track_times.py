@@ -6,6 +6,7 @@ import xarray as xr
 
 import nearcut
 from harness.source_files import write_source_file
+from harness.testing.marks import expect_bug
 
 
 @pytest.fixture
@@ -54,11 +55,7 @@ def test_track_row_is_right_or_refused(cluster, hourly_dataset, tmp_path, text, 
         "2020-13-02T06,0,0",
         pytest.param(
             "2020-02-30T06,0,0",
-            marks=pytest.mark.xfail(
-                reason="TP9: only the gateway knows the calendar",
-                raises=AssertionError,
-                strict=True,
-            ),
+            marks=expect_bug("TP9: only the gateway knows the calendar", "line 4: ", strict=True),
         ),
     ],
 )

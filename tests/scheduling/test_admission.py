@@ -11,6 +11,7 @@ import pytest
 import nearcut
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import GatewayClient, ResultStream, add_user, list_gateway_clients
+from harness.testing.marks import expect_bug
 
 LARGE_QUERY = {"dataset": "sst", "variables": ["sst"]}
 SMALL_QUERY = {**LARGE_QUERY, "box": {"lat": [0, 5], "lon": [0, 5]}}
@@ -137,8 +138,8 @@ def test_cancellation_frees_stalled_job_and_refuses_its_reconnection():
         2,
         pytest.param(
             1,
-            marks=pytest.mark.xfail(
-                reason="TH2: cancellations are only in the gateways' memory", raises=AssertionError
+            marks=expect_bug(
+                "TH2: cancellations are only in the gateways' memory", 'b"was cancelled" in'
             ),
         ),
     ],
@@ -366,7 +367,7 @@ def test_queries_complete_when_their_plans_exceed_the_plan_pools(keep):
 
 
 @pytest.mark.opt_in
-@pytest.mark.xfail(reason="LQ3: after a timeout, a gateway counts alone", raises=AssertionError)
+@expect_bug("LQ3: after a timeout, a gateway counts alone", "statuses == [429, 429]")
 def test_late_quota_response_keeps_the_limit_of_queued_queries(cluster):
     """One of the two gateways keeps the user's counts."""
     user = add_user(cluster, "one_queued", "--max-running-queries=1", "--max-queued-queries=1")

@@ -7,6 +7,7 @@ import pytest
 
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import add_user, list_gateway_clients
+from harness.testing.marks import expect_bug
 
 TIME_MEAN = {
     "dataset": "sst",
@@ -73,9 +74,7 @@ def test_reduction_completes_beside_stalled_clients(day_count):
             assert read_buffers(stream) == expected_buffers
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="H8: a running segment keeps its combine memory"
-)
+@expect_bug("H8: a running segment keeps its combine memory", '["read_bytes"] > 0', strict=True)
 def test_short_reduction_advances_beside_long_one():
     """The long scan takes over a minute."""
     with start_reduction_cluster({}) as (cluster, gateway, other_gateway):

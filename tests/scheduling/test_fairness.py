@@ -12,6 +12,7 @@ import pytest
 from harness.cluster import wait_until
 from harness.gateway import add_user, list_gateway_clients
 from harness.registered_filters import register_filter
+from harness.testing.marks import expect_bug
 from harness.testing.small_clusters import (
     POINT_QUERY,
     assert_within_timeout,
@@ -111,9 +112,9 @@ def test_slow_filter_shares_processors(
         "256MiB",
         pytest.param(
             "128MiB",
-            marks=pytest.mark.xfail(
-                reason="S5: a single task that fills the work pool is never preempted",
-                raises=AssertionError,
+            marks=expect_bug(
+                "S5: a single task that fills the work pool is never preempted",
+                "run_query(bob, query, 40)",
                 run=os.environ.get("NEARCUT_RUN_KNOWN_BUGS") == "1",
             ),
         ),

@@ -16,6 +16,7 @@ from bench.users import add_user, add_users, connect_user
 from harness.cluster import IS_SANITIZER_BUILD, wait_until
 from harness.deployment import CLIENT_ADDRESS, STORAGE_ADDRESS, start_networked_cluster
 from harness.network import can_create_namespaces
+from harness.testing.marks import expect_bug
 
 
 @pytest.fixture(scope="module")
@@ -194,9 +195,9 @@ def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluste
     assert 0.5 < ratio < 2, f"{bits_per_second=}, {utilization=}"
 
 
-@pytest.mark.xfail(
-    reason="K23: many small queries get several shares of a very slow link",
-    raises=AssertionError,
+@expect_bug(
+    "K23: many small queries get several shares of a very slow link",
+    "assert ratio < 2",
     run=os.environ.get("NEARCUT_RUN_KNOWN_BUGS") == "1",
 )
 def test_user_with_many_one_day_queries_gets_one_share_of_storage_link(cluster):

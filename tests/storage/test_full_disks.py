@@ -17,6 +17,7 @@ from harness.replicas import (
     wait_until_stored_twice,
 )
 from harness.testing.catalog_faults import empty_etcd, run_catalog_command
+from harness.testing.marks import expect_bug
 
 DISK_BYTES = 4 << 20
 
@@ -192,7 +193,7 @@ def test_node_with_a_full_disk_adopts_a_restored_catalog(tmp_path):
 
 
 @pytest.mark.opt_in
-@pytest.mark.xfail(reason="TM9: the node cannot save the discarded catalog", raises=RuntimeError)
+@expect_bug("TM9: the node cannot save the discarded catalog", "cluster.start()")
 def test_node_with_a_full_disk_adopts_a_catalog_that_discards_its_writes(tmp_path):
     with start_cluster_with_small_disks(tmp_path, 3, small_disk_count=1) as cluster:
         generate_dataset(cluster, "sst")
