@@ -39,6 +39,49 @@ request to its first buffer. The limit is 33.5 s, and one connection would need 
 | One gateway is 1,000 times slower | 41.2 |
 | Each gateway has one free slot | 46.6 |
 
+## Limited connections on one machine
+
+`./run bench partitions --days 256 --connection-rate 15e6 --link-rate 134.5e6`: a quarter of the measured rates, with TLS and eight gateways. The result has
+6.6 GB, and its compressed bytes need 9.6 s on the link. One connection delivered 0.076 GB/s of values, which would be 87 s. All checksums were equal.
+**One run each, on 32 cores at a load of about 50.** The benchmark has not run at the full rates or on an idle machine.
+
+| Seconds, and the ratio to the limit | No fault | One gateway 20 times slower | The slot's gateway killed at 70% |
+|---|---|---|---|
+| The command line's client, without a disk | 10.9, 1.13 | 13.5, 1.40 | 10.8, 1.12 |
+| Python | 11.7, 1.22 | 11.7, 1.22 | 11.6, 1.21 |
+
+Python used 16 processes and 536 MiB. Its main process took 0.87 s of CPU time per GB. Without limits, it streamed a compressed result of 3.3 GB at
+1.8 to 2.0 GB/s over 4 and 8 connections, and at 2.1 over one (no TLS, a load of 25, one run each).
+
+## Files from Python
+
+The target is 0.8 of the command line's rate. One thread wrote through the page cache, and HDF5 compressed on it. Now eight threads write chunks at their
+offsets, and compress them with `Z_RLE`, which on byte planes was 1.6 to 2.1 times as fast as the default strategy at an equal or better ratio.
+
+A masked subset of 3.3 GB on an idle 32-core machine, three alternating runs, in GB/s. The checksums of the plain NetCDF files were equal.
+
+| Output | ddc321e: command line; Python | After: command line; Python | Ratio of the medians, before and after |
+|---|---|---|---|
+| NetCDF on tmpfs | 1.59 to 1.82; 1.01 to 1.15 | 1.56 to 1.73; 0.75 to 0.91 | 0.64, **0.53** |
+| Zarr on tmpfs | 2.07 to 2.22; 0.95 to 1.10 | 3.98 to 4.49; 0.76 to 0.94 | 0.48, **0.20** |
+| Compressed NetCDF on tmpfs | 0.70 to 0.75; 0.11 | 0.65 to 0.72; 0.56 to 0.66 | 0.16, 0.88 |
+| NetCDF on a disk | Not run | 1.74 to 2.02; 0.69 to 0.79 | **0.43** |
+| Compressed NetCDF on a disk | Not run | 0.67 to 0.71; 0.43 to 0.45 | **0.63** |
+
+**Plain files from Python became about 18% slower.** The guess that more threads would write in parallel was wrong: the elapsed time equals the main process's
+CPU time, and 1,043 of 1,400 writes ran on one processor while a quarter of the machine was idle. Threads that hand over the GIL wake each other, and stay
+on the waker's processor. The copy out of shared memory then adds to that processor's work.
+
+| The writer alone, 1 GB to tmpfs, at a load of 56 to 115 | Seconds |
+|---|---|
+| One thread | 0.92 to 1.00 |
+| Eight threads, tasks of 0.5 MiB, as in the table above | 0.79 to 1.03 |
+| **Eight threads, tasks of 4 MiB** | 0.69 to 0.81 |
+| Eight threads, each restricted to its own processors | 1.7 to 1.9 |
+
+Tasks of 4 MiB, and fewer system calls per write, have not been measured end to end. The next step is to let the processes of the connections write their
+buffers themselves, which removes both the copy and the GIL.
+
 ## Not built
 
 - A result with one spatial tile has no partitions, so a long series of a small region still uses one connection and one coordinator.

@@ -1,6 +1,6 @@
 """Writes result buffers into uncompressed chunks at known positions of files.
 
-journal/design/output-layout.md has the measurements behind the constants.
+journal/design/output-layout.md and partitions.md have the measurements behind the constants.
 """
 
 import collections
@@ -25,7 +25,8 @@ T = TypeVar("T")
 U = TypeVar("U")
 
 WRITE_THREAD_COUNT = 8
-MIN_GROUP_BYTES = 2**19
+# Linux keeps threads that wake each other for short tasks on one processor.
+MIN_GROUP_BYTES = 2**22
 CHUNK_LOCK_COUNT = 256
 MIN_DIRECT_RESULT_BYTES = 2**27
 MIN_DIRECT_WRITE_BYTES = 2**17
