@@ -79,7 +79,8 @@ on the waker's processor. The copy out of shared memory then adds to that proces
 | **Eight threads, tasks of 4 MiB** | 0.69 to 0.81 |
 | Eight threads, each restricted to its own processors | 1.7 to 1.9 |
 
-Tasks of 4 MiB, and fewer system calls per write, have not been measured end to end. The next step is to let the processes of the connections write their
+With tasks of 4 MiB and fewer system calls, plain files took 5.7 to 6.3 s, and 5.2 to 5.6 s from the package of ddc321e (a load of 50 to 70, four runs each).
+They have not been measured on an idle machine. The next step is to let the processes of the connections write their
 buffers themselves, which removes both the copy and the GIL.
 
 ## Not built
