@@ -1,6 +1,6 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <bit>
 #include <cstring>
 #include <map>
 #include <random>
@@ -212,6 +212,25 @@ TEST(ReductionOrderTest, EdgePartialsChangeNoBit) {
         plan_chain(make_catalog(800, 4, BlockShape{32, 23, 30}),
                    R"("time": ["2020-02-10", "2022"])", fmt::format("{}{}", kMonthlyMean, suffix));
     ASSERT_TRUE(plan.has_edge_partials);
+
+    EXPECT_EQ(count_differing_cells(compute_cells(plan), compute_cells(remove_merge_stage(plan))),
+              0);
+  }
+}
+
+TEST(ReductionOrderTest, RunsThatAreNoTreeNodesChangeNoBit) {
+  Dataset dataset =
+      *make_catalog(800, 4, BlockShape{32, 23, 30}).resolve_dataset("sst", {}).value();
+  dataset.layout.run_length = 3;
+  const PlanCatalog catalog{
+      [&](const std::string&, auto) { return std::make_shared<const Dataset>(dataset); }};
+  for (const std::string_view reducer :
+       {R"({"name": "reduce_time"})",
+        R"({"name": "regrid", "resolution": 12}, {"name": "reduce_time", "resample": "month"})"}) {
+    const QueryPlan plan = plan_chain(catalog, "", reducer);
+    ASSERT_GT(plan.task_tiling.time_edges.size(), 5U) << reducer;
+    ASSERT_THAT(std::span(plan.task_tiling.time_edges).first(5),
+                testing::ElementsAre(0, 64, 96, 128, 192));
 
     EXPECT_EQ(count_differing_cells(compute_cells(plan), compute_cells(remove_merge_stage(plan))),
               0);

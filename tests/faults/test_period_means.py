@@ -51,13 +51,15 @@ def test_month_of_two_segments_has_the_bits_of_its_own_query(slow_cluster):
     assert_bit_identical(series.isel(time=[2]), march)
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause", "resume"])
-def test_fault_changes_no_buffer(slow_cluster, expected_buffers, fault):
+@pytest.mark.parametrize(
+    ("fault", "connection_count"), [("kill", 1), ("pause", 1), ("resume", 1), ("resume", 3)]
+)
+def test_fault_changes_no_buffer(slow_cluster, expected_buffers, fault, connection_count):
     query = nearcut.connect(slow_cluster.config_path).query(make_monthly_query())
     node = slow_cluster.get_nodes("storage")[0]
 
     with contextlib.ExitStack() as stack:
-        stream = stack.enter_context(query.stream())
+        stream = stack.enter_context(query.stream(connections=connection_count))
         remaining = iter(stream)
         buffers = [next(remaining) for _ in range(len(expected_buffers) // 3)]
         if fault == "kill":
