@@ -41,19 +41,24 @@ FaultToleranceCheck::Operation FaultToleranceCheck::begin_operation(bool is_writ
 
 void FaultToleranceCheck::end_operation(const Operation& operation, const std::string& name,
                                         const Status& status) {
-  if (!status && !may_fail(operation, status.error().code)) {
+  if (!status && !may_fail(operation, status.error())) {
     report_violation("unavailable during a single fault",
                      fmt::format("'{}' failed: {}", name, status.error().message));
   }
 }
 
-bool FaultToleranceCheck::may_fail(const Operation& operation, ErrorCode code) const {
+bool FaultToleranceCheck::may_fail(const Operation& operation, const Error& error) const {
+  const ErrorCode code = error.code;
+  // One code has several causes, and the state explains only one of them.
+  const auto has_cause = [&](ErrorCode expected_code, std::string_view text) {
+    return code == expected_code && error.message.find(text) != std::string::npos;
+  };
   if (faults_.empty() || std::ranges::count(kFaultErrorCodes, code) == 0) {
     return true;
   }
   const std::int64_t overlapping_query_count =
       get_query_call_counts().begun_count - operation.ended_query_count;
-  if (code == ErrorCode::resource_exhausted &&
+  if (has_cause(ErrorCode::resource_exhausted, "queue is full") &&
       overlapping_query_count > cluster_.get_common_config().query_queue_length) {
     return true;
   }
@@ -64,8 +69,10 @@ bool FaultToleranceCheck::may_fail(const Operation& operation, ErrorCode code) c
   // One fault can leave an uncommitted file with a single copy, which the next one removes.
   return (faults.size() > 1 && code == ErrorCode::data_loss) ||
          std::ranges::any_of(faults, [&](const FaultState& state) {
-           return (state.has_full_disk && code == ErrorCode::resource_exhausted) ||
-                  (state.is_etcd_unavailable && code == ErrorCode::unavailable);
+           return (state.has_full_disk &&
+                   has_cause(ErrorCode::resource_exhausted, "No space left")) ||
+                  (state.is_etcd_unavailable &&
+                   has_cause(ErrorCode::unavailable, "the catalog (etcd) was unavailable"));
          });
 }
 

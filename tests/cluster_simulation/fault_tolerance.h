@@ -37,7 +37,7 @@ class FaultToleranceCheck {
     bool is_etcd_unavailable = false;
   };
 
-  [[nodiscard]] bool may_fail(const Operation& operation, ErrorCode code) const;
+  [[nodiscard]] bool may_fail(const Operation& operation, const Error& error) const;
 
   const Cluster& cluster_;
   std::vector<FaultState> faults_;

@@ -16,6 +16,8 @@ constexpr auto kFaultPhaseDuration = 20s;
 /// Exceeds the longest delay between a node's attempts to repair its replicas.
 constexpr auto kRecoveryTimeout = 400s;
 constexpr auto kOperatorResponseTime = 200s;
+/// The other seeds have more slots than concurrent queries.
+constexpr int kMaxContendedSlotCount = 2;
 
 class Scenario {
  public:
@@ -100,8 +102,12 @@ class Scenario {
   }
 
   /// Queued queries fail one after the other while nodes refuse the catalog, so the operator does
-  /// not wait for all of them.
+  /// not wait for all of them. Where no query queues, all must end without the operator.
   void stop_clients() {
+    if (cluster_.get_common_config().query_slots > kMaxContendedSlotCount) {
+      workload_.stop_clients();
+      return;
+    }
     bool have_clients_stopped = false;
     const std::jthread operator_thread([&] {
       if (!have_clients_stopped &&
