@@ -43,7 +43,7 @@ simulation's seeds have one or two relays.
 | Idle garbage collection and report checks | Only after a change of the files or records, or a new watch |
 | A slow holder of a blob made each node ask all nodes | The search ends at the holders and gateways |
 | All nodes dialled the witnesses at the start | Storage nodes spread those polls over 20 ms per node |
-| Expired leases and 1.5 s of silence excluded nodes | The controller and a commit first ask the node again, and wait 5 s |
+| Expired leases and 1.5 s of silence excluded nodes | The controller and a commit first ask the node again, and wait 5 s. The controller keeps it only [if its groups are complete](../bugs/node-without-lease.md). |
 
 The comparison of 16 pages assumes that an equal recent entry proves a common history before it. A fork is missed only if
 a late copy of the last transaction gets its former revision, and 16 other pages changed after the lost write, and the key count is equal.

@@ -69,6 +69,12 @@ StorageService::StorageService(NodeContext& node, DataCatalog& catalog, BlobServ
   });
   set_blocking_handler(node.rpc, kRewriteShards, listing_pool_,
                        std::bind_front(&ShardUpgrader::serve_request, &upgrader_));
+  node.rpc.set_handler(kGetMaintainedEpoch,
+                       [this](const IncomingMessage&, const Rpc::Responder& respond) {
+                         MaintainedEpochResponse response;
+                         response.set_placement_epoch(maintainer_.get_maintained_epoch());
+                         respond(RpcResponse{response.SerializeAsString()});
+                       });
   blobs.set_bad_blob_handler(std::bind_front(&ReplicaMaintainer::report_bad_blob, &maintainer_));
   add_metrics();
 }

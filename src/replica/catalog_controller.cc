@@ -317,9 +317,14 @@ CatalogController::Transitions CatalogController::observe_liveness(const DataSna
       suspected_ids.push_back(id);
     }
   }
-  const auto responses = call_suspected_nodes(node_.rpc, suspected_ids, kProbeReplica, "");
+  const auto responses = call_suspected_nodes(node_.rpc, suspected_ids, kGetMaintainedEpoch, "");
   for (std::size_t index = 0; index < responses.size(); ++index) {
-    if (responses[index]) {
+    // A node that cannot use etcd neither restores lost files nor copies new groups.
+    const auto response = responses[index].and_then(parse_header<MaintainedEpochResponse>);
+    const auto is_unmaintained = [&](const PlacementGroup& group) {
+      return group.epoch > response->placement_epoch() && group.has_replica(suspected_ids[index]);
+    };
+    if (response && std::ranges::none_of(map.groups, is_unmaintained)) {
       transitions.lost_nodes.erase(suspected_ids[index]);
       contradiction_times_.erase({suspected_ids[index], false});
     }

@@ -22,6 +22,8 @@ inline constexpr MessageType kGetBlob{Channel::data, 5};
 inline constexpr MessageType kListSegments{Channel::data, 7};
 /// CommitJobRequest, CommitJobResponse.
 inline constexpr MessageType kRunCommitJob{Channel::data, 8};
+/// Empty, MaintainedEpochResponse. Answered at once by the event loop.
+inline constexpr MessageType kGetMaintainedEpoch{Channel::data, 9};
 inline constexpr MessageType kRunSynthesisJob{Channel::data, 16};
 /// RewriteRequest, RewriteResponse.
 inline constexpr MessageType kRewriteShards{Channel::data, 20};

@@ -81,6 +81,18 @@ bool ReplicaMaintainer::is_group_complete(const PlacementMap& map, std::size_t g
          check_.confirms_group(map, group_index);
 }
 
+std::int64_t ReplicaMaintainer::get_maintained_epoch() {
+  if (node_.cache.is_synchronized()) {
+    return INT64_MAX;
+  }
+  const std::uint64_t file_epoch = get_file_epoch();
+  const bool has_capacity = check_capacity().has_value();
+  const std::lock_guard lock(mutex_);
+  return has_capacity && check_.file_epoch == file_epoch && check_.missing_counts.empty()
+             ? check_.map->epoch
+             : 0;
+}
+
 void ReplicaMaintainer::report_bad_blob(const std::string& blob_id) {
   const auto snapshot = catalog_.get_snapshot();
   const PlacementMap& map = *snapshot->placement;

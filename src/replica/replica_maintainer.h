@@ -58,6 +58,9 @@ class ReplicaMaintainer {
   void request_full_check();
   /// Returns whether the last check found all files of a group of `map`, and is still valid.
   [[nodiscard]] bool is_group_complete(const PlacementMap& map, std::size_t group_index);
+  /// Returns the epoch of the latest placement map whose groups this node has complete, or
+  /// completes by itself. That is INT64_MAX while it can use etcd, and else 0 if it lacks files.
+  [[nodiscard]] std::int64_t get_maintained_epoch();
   /// Requests a check if this node counts as a replica of the absent or corrupt blob.
   void report_bad_blob(const std::string& blob_id);
   /// See GarbageCollector::wait_for_deletion().
