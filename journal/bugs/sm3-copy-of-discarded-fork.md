@@ -1,6 +1,6 @@
 # SM3: the restore of an old backup deleted a shard of the current catalog
 
-**Found by.** The cluster simulation, in seed 810 at 5d03226. It was not reproduced on real processes.
+**Found by.** The cluster simulation, in seed 810 at 5d03226.
 
 **Symptom.** After a catalog fork, its restore, the restore of an old backup and a garbage collection, undoing the last
 restore left a segment unreadable.
@@ -12,4 +12,4 @@ had merged the tail. The record became a prefix of that append, and only the fil
 
 **Cost and limits.** VB5's fix applies only once the blobs of the backup's version have been collected.
 
-**Test.** `test_cluster_simulation.py -k discarded_fork`. A change of the schedule can move that seed off the case.
+**Test.** `faults/test_restored_versions.py::test_older_copy_ends_no_file_of_the_latest_one`. Seed 810 no longer reaches a restore.

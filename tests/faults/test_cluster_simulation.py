@@ -37,12 +37,6 @@ def test_seeds_have_no_violation(reports):
     assert {report["seed"]: report["message"] for report in reports if "violation" in report} == {}
 
 
-def test_copy_of_a_discarded_fork_ends_no_file_of_the_latest_catalog():
-    (report,) = run_seeds(810, 1)
-
-    assert "violation" not in report, report["message"]
-
-
 def test_seeds_exercise_the_operations_and_faults(reports):
     event_counts = collections.Counter()
     for report in reports:

@@ -199,6 +199,30 @@ def test_repeated_restore_uses_the_copy_from_before_the_first_one(cluster):
     assert read_values(cluster) == [*range(5)]
 
 
+def test_older_copy_ends_no_file_of_the_latest_one(cluster):
+    nodes = cluster.get_nodes("storage")
+    replicas = count_replicas(nodes)
+    back_up_catalog(cluster)
+    # In the older copy, an append has merged the tail, and no node has collected its files.
+    cluster.stop()
+    settings = ["garbage_collection_interval_seconds=3600", "version_retention_seconds=1"]
+    options = [text for setting in settings for text in ("--set", setting)]
+    cluster.run("cluster", "up", "--dir", cluster.directory, *options)
+    ingest_days(cluster, range(5, 8), "--append")
+    wait_until(lambda: not list_retired_versions(cluster), "the record expires")
+    restore_with_stopped_nodes(cluster)
+    run_catalog_command(cluster, "resume-gc")
+    cluster.start()
+    cluster.run("generate", "other", "--days", 1, "--resolution", 10)
+    assert not replicas - count_replicas(nodes)
+
+    restore_catalog(cluster)
+    run_catalog_command(cluster, "resume-gc")
+    wait_for_collection(cluster)
+
+    assert not replicas - count_replicas(nodes)
+
+
 VB3 = expect_bug("VB3: later steps were corrected", "until the dataset is readable")
 
 
