@@ -47,7 +47,7 @@ class ReplicaCompletion {
         resolver.load_version(attempt_.snapshot->get_dataset(dataset_.name).latest(),
                               attempt_.record.change().first_time_index()));
     replicas.unreachable_nodes = &unreachable_nodes_;
-    const ShardRewriter rewriter(replicas, attempt_, *base);
+    const ShardRewriter rewriter(replicas, attempt_, *base, node_.memory.get_limit_bytes());
     for (const TimeExtent& extent : extents) {
       ShardBatch batch(store_);
       const auto rewrite_if_absent = [&](const ShardDescriptor& shard) {

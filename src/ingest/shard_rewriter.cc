@@ -12,9 +12,10 @@
 namespace nearcut {
 namespace {
 
-/// Holds a chunk with the row padding of a reader.
+/// Holds a dense chunk, and the row padding with which a reader delivers one step.
 std::size_t get_buffer_bytes(const BlockShape& shape, DataType type) {
-  return shape.time * shape.lat * get_row_stride(shape.lon) * get_element_bytes(type);
+  return shape.lat * ((shape.time - 1) * shape.lon + get_row_stride(shape.lon)) *
+         get_element_bytes(type);
 }
 
 /// Returns the cells of all time steps of `shard` at the position of one chunk.
@@ -35,6 +36,7 @@ class ShardRewriter::ColumnReader {
         variable_index_(variable_index),
         type_(rewriter.base_->variables[variable_index].stored_type),
         first_time_index_(target.region.time.begin),
+        has_small_replies_(rewriter.needs_small_replies(extent, target)),
         sources_(rewriter.list_sources(extent, target, variable_index)),
         buffer_(get_buffer_bytes(target.chunk_shape, type_)) {}
 
@@ -44,8 +46,7 @@ class ShardRewriter::ColumnReader {
       next_source_ = sources_.begin();
       unread_time_ = {};
     }
-    const std::int64_t row_stride = get_row_stride(cells.lon.size());
-    const CellView view{buffer_.data(), row_stride, cells.lat.size() * row_stride};
+    const CellView view = make_dense_view(buffer_.data(), cells);
     const std::size_t step_bytes = view.time_stride * get_element_bytes(type_);
     for (std::int64_t step = 0; step < cells.time.size(); ++step) {
       Status status = read_step(cells, buffer_.data() + step * step_bytes, step_bytes);
@@ -67,8 +68,9 @@ class ShardRewriter::ColumnReader {
       if (source.dataset) {
         reader_ = create_replica_reader(rewriter_.replicas_, {source.dataset, {variable_index_}},
                                         context_);
-        NEARCUT_RETURN_IF_ERROR(
-            reader_->open_region({source.time, cells.level_index, cells.lat, cells.lon}));
+        const Region region{source.time, cells.level_index, cells.lat, cells.lon};
+        reader_->set_local_region(has_small_replies_ ? region : Region());
+        NEARCUT_RETURN_IF_ERROR(reader_->open_region(region));
       }
     }
     const std::int64_t time_index = unread_time_.begin++;
@@ -76,13 +78,20 @@ class ShardRewriter::ColumnReader {
       std::memset(destination, 0, step_bytes);
       return {};
     }
-    return reader_->read_rows(time_index, cells.lat, {&destination, 1});
+    NEARCUT_RETURN_IF_ERROR(reader_->read_rows(time_index, cells.lat, {&destination, 1}));
+    const std::size_t row_bytes = cells.lon.size() * get_element_bytes(type_);
+    const std::size_t padded_bytes = get_row_stride(cells.lon.size()) * get_element_bytes(type_);
+    for (std::int64_t row = 1; row < cells.lat.size(); ++row) {
+      std::memmove(destination + row * row_bytes, destination + row * padded_bytes, row_bytes);
+    }
+    return {};
   }
 
   const ShardRewriter& rewriter_;
   const std::size_t variable_index_;
   const DataType type_;
   const std::int64_t first_time_index_;
+  const bool has_small_replies_;
   const std::vector<SourceRange> sources_;
   const Block buffer_;
   std::vector<SourceRange>::const_iterator next_source_;
@@ -92,8 +101,11 @@ class ShardRewriter::ColumnReader {
   std::unique_ptr<RegionReader> reader_;
 };
 
-ShardRewriter::ShardRewriter(ReplicaSources replicas, const IngestAttempt& attempt, Dataset base)
-    : replicas_(std::move(replicas)), attempt_(attempt) {
+ShardRewriter::ShardRewriter(ReplicaSources replicas, const IngestAttempt& attempt, Dataset base,
+                             std::size_t preferred_memory_bytes)
+    : replicas_(std::move(replicas)),
+      attempt_(attempt),
+      preferred_memory_bytes_(preferred_memory_bytes) {
   adopt_variables(base, attempt.dataset->variables);
   base_ = std::make_shared<const Dataset>(std::move(base));
   Dataset upload = *attempt.dataset;
@@ -110,14 +122,27 @@ ShardRewriter::ShardRewriter(ReplicaSources replicas, const IngestAttempt& attem
 
 std::size_t ShardRewriter::get_memory_bytes(const TimeExtent& extent,
                                             const ShardDescriptor& target) const {
+  return compute_memory_bytes(extent, target, needs_small_replies(extent, target));
+}
+
+bool ShardRewriter::needs_small_replies(const TimeExtent& extent,
+                                        const ShardDescriptor& target) const {
+  return compute_memory_bytes(extent, target, /*has_small_replies=*/false) >
+         preferred_memory_bytes_;
+}
+
+std::size_t ShardRewriter::compute_memory_bytes(const TimeExtent& extent,
+                                                const ShardDescriptor& target,
+                                                bool has_small_replies) const {
   const ChunkGrid chunks(target.region, target.chunk_shape);
   const Region cells = get_chunk_column(target, chunks.get_position(0));
+  const Region local_cells = has_small_replies ? cells : Region();
   const auto get_column_bytes = [&](std::size_t index) {
     const DataType type = base_->variables[index].stored_type;
     return get_block_capacity(get_buffer_bytes(target.chunk_shape, type)) +
            2 * list_sources(extent, target, index).size() * sizeof(SourceRange) +
-           std::max(get_reader_memory_bytes({base_, {index}}, cells),
-                    get_reader_memory_bytes({upload_, {index}}, cells));
+           std::max(get_reader_memory_bytes({base_, {index}}, cells, local_cells),
+                    get_reader_memory_bytes({upload_, {index}}, cells, local_cells));
   };
   const auto rule = choose_layer_rule(*attempt_.dataset, target.key.variable_index, extent);
   return get_writer_memory_bytes(target) + get_column_bytes(target.key.variable_index) +

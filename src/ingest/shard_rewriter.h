@@ -13,8 +13,10 @@ namespace nearcut {
 /// version and of the upload. It reads them as a query does, from any replica.
 class ShardRewriter {
  public:
-  /// `attempt` must outlive this object. `base` has the segments that the attempt changes.
-  ShardRewriter(ReplicaSources replicas, const IngestAttempt& attempt, Dataset base);
+  /// `attempt` must outlive this object. `base` has the segments that the attempt changes. A shard
+  /// that would need more than `preferred_memory_bytes` is read in smaller remote replies.
+  ShardRewriter(ReplicaSources replicas, const IngestAttempt& attempt, Dataset base,
+                std::size_t preferred_memory_bytes);
 
   [[nodiscard]] std::size_t get_memory_bytes(const TimeExtent& extent,
                                              const ShardDescriptor& target) const;
@@ -33,6 +35,12 @@ class ShardRewriter {
 
   class ColumnReader;
 
+  [[nodiscard]] std::size_t compute_memory_bytes(const TimeExtent& extent,
+                                                 const ShardDescriptor& target,
+                                                 bool has_small_replies) const;
+  [[nodiscard]] bool needs_small_replies(const TimeExtent& extent,
+                                         const ShardDescriptor& target) const;
+
   /// `time_index` refers to the new version.
   [[nodiscard]] SourceRange find_source(std::size_t variable_index, std::int64_t time_index) const;
   /// Returns the sources of the steps of `target`, for any of its segment's variables.
@@ -42,6 +50,7 @@ class ShardRewriter {
 
   const ReplicaSources replicas_;
   const IngestAttempt& attempt_;
+  const std::size_t preferred_memory_bytes_;
   /// Both have the variables of the new version.
   std::shared_ptr<const Dataset> base_;
   std::shared_ptr<const Dataset> upload_;

@@ -285,7 +285,8 @@ std::size_t get_writer_memory_bytes(const ShardDescriptor& descriptor) {
       std::min<std::uint64_t>(kSpoolPieceBytes, get_max_shard_bytes(descriptor)));
   // The dense chunk, and a panel's values and quality.
   const std::size_t encoding_bytes =
-      3 * get_block_capacity(chunk_bytes + kCodecPaddingBytes) +
+      2 * get_block_capacity(chunk_bytes) +
+      get_block_capacity(get_cell_count(descriptor.chunk_shape) + kCodecPaddingBytes) +
       get_encoder_memory_bytes(get_cell_count(descriptor.chunk_shape), element_bytes);
   return piece_bytes + std::max(encoding_bytes, piece_bytes + ParityWriter::kMemoryBytes) +
          get_block_capacity(get_max_layered_bytes(chunk_bytes) + 4 * kKibibyte) +
