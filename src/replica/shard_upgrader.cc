@@ -13,6 +13,8 @@ namespace {
 constexpr std::string_view kUuidsFile = "rewritten-datasets";
 /// The pause before a pass that repeats an incomplete one.
 constexpr std::chrono::seconds kRetryInterval{5};
+/// An old file takes space until its replacement is committed, which other writes may need.
+constexpr std::uint64_t kMaxUncommittedBytes = 2 * kMebibyte;
 
 }  // namespace
 
@@ -99,10 +101,15 @@ class ShardUpgrader::Pass {
     NEARCUT_ASSIGN_OR_RETURN(const auto reservations,
                              reserve_rewrite_memory(node_, get_conversion_memory_bytes(shard)));
     NEARCUT_ASSIGN_OR_RETURN(StagedShard staged,
-                             node_.store.stage_shard(shard.key, 2 * file->get_size()));
+                             node_.store.stage_replacement(shard.key, 2 * file->get_size()));
     NEARCUT_RETURN_IF_ERROR(
         convert_shard(get_paced_input(*file), rule, get_paced_input(*quality_file), staged));
+    uncommitted_bytes_ += staged.get_input().size;
     NEARCUT_RETURN_IF_ERROR(batch_.add_shard(std::move(staged), shard));
+    if (uncommitted_bytes_ >= kMaxUncommittedBytes) {
+      uncommitted_bytes_ = 0;
+      NEARCUT_RETURN_IF_ERROR(batch_.commit_shards());
+    }
     const std::lock_guard lock(upgrader_.mutex_);
     RewriteResponse& rewrite = upgrader_.rewrites_[uuid_];
     rewrite.set_rewritten_shard_count(rewrite.rewritten_shard_count() + 1);
@@ -114,6 +121,7 @@ class ShardUpgrader::Pass {
   const std::string& uuid_;
   const std::stop_token& stop_token_;
   ShardBatch batch_;
+  std::uint64_t uncommitted_bytes_ = 0;
   Status last_failure_;
 };
 

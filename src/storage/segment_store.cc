@@ -90,6 +90,13 @@ Result<StagedShard> SegmentStore::stage_shard(const ShardKey& key, std::uint64_t
   return StagedShard::create(key, *disk, max_bytes);
 }
 
+Result<StagedShard> SegmentStore::stage_replacement(const ShardKey& key, std::uint64_t max_bytes) {
+  NEARCUT_RETURN_IF_ERROR(validate_identifiers(key.dataset_uuid, key.generation));
+  // A commit keeps the files of later probes, or two concurrent ones could delete both files.
+  NEARCUT_ASSIGN_OR_RETURN(Disk* const disk, choose_disk(key, find_probe_index(key).value_or(0)));
+  return StagedShard::create(key, *disk, max_bytes);
+}
+
 Result<StagedShard> SegmentStore::stage_shard(ByteSpan shard_bytes) {
   NEARCUT_ASSIGN_OR_RETURN(const ShardMetadata metadata,
                            read_shard_metadata(make_memory_input(shard_bytes)));
@@ -205,18 +212,19 @@ Status SegmentStore::throttle_read(std::uint64_t byte_count) {
 }
 
 bool SegmentStore::contains_shard(const ShardKey& key) const {
-  if (!validate_identifiers(key.dataset_uuid, key.generation)) {
-    return false;
-  }
+  return validate_identifiers(key.dataset_uuid, key.generation) && find_probe_index(key);
+}
+
+std::optional<std::size_t> SegmentStore::find_probe_index(const ShardKey& key) const {
   for (std::size_t probe = 0; probe < get_disk_count(); ++probe) {
     Disk& disk = get_disk(key, probe);
     const std::string path = get_shard_path(disk, key);
     if (disk.is_healthy() && find_file_version(disk, path)) {
       disk.watch_file(path);
-      return true;
+      return probe;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 Result<std::vector<std::string>> SegmentStore::list_dataset_uuids() const {
@@ -352,9 +360,12 @@ Disk& SegmentStore::get_disk(const ShardKey& key, std::size_t probe_index) const
   return *disks_.get_disks()[(hash + probe_index) % get_disk_count()];
 }
 
-Result<Disk*> SegmentStore::choose_disk(const ShardKey& key) const {
+Result<Disk*> SegmentStore::choose_disk(const ShardKey& key, std::size_t first_probe_index) const {
   NEARCUT_ASSIGN_OR_RETURN(Disk * emptiest_disk, disks_.find_healthy_disk());
-  for (std::size_t probe = 0; probe < get_disk_count(); ++probe) {
+  if (first_probe_index > 0) {
+    emptiest_disk = &get_disk(key, first_probe_index);
+  }
+  for (std::size_t probe = first_probe_index; probe < get_disk_count(); ++probe) {
     Disk& disk = get_disk(key, probe);
     if (get_available_bytes(disk) >= kLowSpaceBytes) {
       return &disk;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -47,6 +48,9 @@ class SegmentStore {
   /// Creates an empty temporary file for the shard. If `max_bytes` bounds its size, the file gets
   /// contiguous blocks, which saves each reader requests.
   [[nodiscard]] Result<StagedShard> stage_shard(const ShardKey& key, std::uint64_t max_bytes = 0);
+
+  /// Like stage_shard(), on a disk where the commit also removes the shard's current file.
+  [[nodiscard]] Result<StagedShard> stage_replacement(const ShardKey& key, std::uint64_t max_bytes);
 
   /// Stages and seals a whole shard under the key that its header states.
   [[nodiscard]] Result<StagedShard> stage_shard(ByteSpan shard_bytes);
@@ -131,7 +135,11 @@ class SegmentStore {
   /// Returns the disk on which probe `probe_index` looks for the shard.
   [[nodiscard]] Disk& get_disk(const ShardKey& key, std::size_t probe_index) const;
   [[nodiscard]] std::size_t get_disk_count() const { return disks_.get_disks().size(); }
-  [[nodiscard]] Result<Disk*> choose_disk(const ShardKey& key) const;
+  /// Returns the index of the first probe that finds the shard on a healthy disk.
+  [[nodiscard]] std::optional<std::size_t> find_probe_index(const ShardKey& key) const;
+  /// Considers only the disks from probe `first_probe_index` on.
+  [[nodiscard]] Result<Disk*> choose_disk(const ShardKey& key,
+                                          std::size_t first_probe_index = 0) const;
   [[nodiscard]] Result<ShardDescriptor> verify_file(Disk& disk, const ShardKey& key);
   [[nodiscard]] Status delete_path(Disk& disk, const std::string& path);
   /// `relative_path` is below the shard directory of every disk.

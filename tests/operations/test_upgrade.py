@@ -16,6 +16,7 @@ import xarray as xr
 
 import nearcut
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster, wait_until
+from harness.disk_faults import add_data_directory
 from harness.etcd import call_etcd_member
 from harness.faults import enter_network_namespace
 from harness.gateway import GatewayClient
@@ -167,6 +168,16 @@ def test_rewrite_keeps_all_values_through_a_stop_and_killed_nodes(cluster):
         assert list_format_versions(cluster, name) == {3}
     cluster.kill_node(cluster.get_nodes("storage")[2])
     assert_values_are_equal()
+
+
+def test_rewrite_leaves_no_old_file_after_a_disk_was_added(cluster):
+    for node in cluster.get_nodes("storage"):
+        add_data_directory(cluster, node)
+
+    cluster.run("dataset", "rewrite", "synthetic", "--wait")
+
+    assert list_format_versions(cluster, "synthetic") == {3}
+    assert_all_versions_are_whole(cluster)
 
 
 def test_stored_datasets_get_the_corrected_results(cluster):
