@@ -95,8 +95,8 @@ def load_real_data(clusters: list[Cluster], directory: Path, seed: int) -> Verif
 def load_generated_data(clusters: list[Cluster], seed: int) -> Verifier:
     for cluster in clusters:
         generate_dataset(cluster, DAY_COUNTS["generated"], seed, name="generated")
-    generate_dataset(clusters[-1], len(JANUARY), seed, name="january")
-    reference = MainJobReference(nearcut.connect(clusters[-1].config_path), "january")
+    generate_dataset(clusters[0], len(JANUARY), seed, name="january")
+    reference = MainJobReference(nearcut.connect(clusters[0].config_path), "january")
 
     def verify_answer(query: JsonObject, answer: xr.Dataset) -> None:
         january = make_main_job(
