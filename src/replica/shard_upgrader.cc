@@ -15,6 +15,9 @@ constexpr std::string_view kUuidsFile = "rewritten-datasets";
 constexpr std::chrono::seconds kRetryInterval{5};
 /// An old file takes space until its replacement is committed, which other writes may need.
 constexpr std::uint64_t kMaxUncommittedBytes = 2 * kMebibyte;
+/// Shards grow, so a node that is low on space keeps this fraction of its capacity for other
+/// writes.
+constexpr std::uint64_t kFreeSpaceDivisor = 8;
 
 }  // namespace
 
@@ -96,6 +99,14 @@ class ShardUpgrader::Pass {
     NEARCUT_ASSIGN_OR_RETURN(const auto file, open_shard(shard));
     if (file->get_metadata().format_version == kShardFormatVersion) {
       return {};
+    }
+    if (const DiskUsage usage = node_.store.get_disks().get_usage();
+        node_.store.is_low_on_space() &&
+        usage.available_bytes < usage.capacity_bytes / kFreeSpaceDivisor) {
+      return make_error(ErrorCode::resource_exhausted,
+                        "the rewrite waits for space, because converted shards are larger "
+                        "(available_bytes={}, capacity_bytes={})",
+                        usage.available_bytes, usage.capacity_bytes);
     }
     NEARCUT_ASSIGN_OR_RETURN(const auto quality_file, rule ? open_shard(quality) : file);
     NEARCUT_ASSIGN_OR_RETURN(const auto reservations,

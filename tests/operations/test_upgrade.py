@@ -170,6 +170,25 @@ def test_rewrite_keeps_all_values_through_a_stop_and_killed_nodes(cluster):
     assert_values_are_equal()
 
 
+def test_rewrite_waits_for_space_on_a_nearly_full_disk(tmp_path):
+    (disk := tmp_path / "data/storage-1").mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "tmpfs", disk], check=True)
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=False)
+        cluster = cleanup.enter_context(start_fixture_cluster(tmp_path))
+        cluster.stop()
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - (7 << 20)))
+        cluster.start()
+
+        def is_waiting():
+            return "waits for space" in cluster.run("dataset", "rewrite", "synthetic").stderr
+
+        wait_until(is_waiting, "the node reports its lack of space", 60)
+        assert list_format_versions(cluster, "synthetic") != {3}
+        (disk / "filler").unlink()
+        wait_until(lambda: list_format_versions(cluster, "synthetic") == {3}, "it continues")
+
+
 def test_rewrite_leaves_no_old_file_after_a_disk_was_added(cluster):
     for node in cluster.get_nodes("storage"):
         add_data_directory(cluster, node)
