@@ -96,6 +96,87 @@ def test_stored_correction_does_not_silently_replace_another_value(
     assert_array_equal(archive.load_values("--append", *file_is_right), expected)
 
 
+CELSIUS = RAMP * 40
+WITH_GAP = np.append(CELSIUS[:-1], np.nan)
+
+
+def pack_values(values, scale=0.01, offset=0.0, sentinel=9000, **attributes):
+    stored = np.int16(np.nan_to_num(np.rint((values - offset) / scale), nan=sentinel))
+    return stored, {"scale_factor": scale, "add_offset": offset, **attributes}
+
+
+def mark_gap(sentinel, **attributes):
+    return np.float32(np.nan_to_num(WITH_GAP, nan=sentinel)), attributes
+
+
+RANGE = {"valid_range": np.int16([-300, 4500])}
+CONFORMING = pack_values(WITH_GAP, **RANGE)
+REPACKED = pack_values(CELSIUS, 0.001, 20.0, **RANGE)
+UNPACKED_RANGE = pack_values(CELSIUS, valid_range=np.float32([0, 45]))
+UNSCALED = (np.int16(CELSIUS * 100), {})
+
+
+@pytest.mark.parametrize(
+    ("first", "option", "later", "expected"),
+    [
+        (CONFORMING, "--valid-range v=stored", REPACKED, CELSIUS),
+        (UNPACKED_RANGE, "--valid-range v=unpacked", CONFORMING, WITH_GAP),
+        (UNPACKED_RANGE, "--valid-range ignore", CONFORMING, WITH_GAP),
+        (UNSCALED, "--valid-range v=0:9", mark_gap(99, valid_max=np.float32(50)), WITH_GAP),
+        (mark_gap(0, scale_factor=0.1), "--attribute v:scale_factor=", CONFORMING, WITH_GAP),
+        (UNSCALED, "--attribute v:scale_factor=0.01", (np.float32(CELSIUS), {}), CELSIUS),
+        ((np.int8(CELSIUS), {}), "--attribute v:_Unsigned=true", pack_values(-CELSIUS), -CELSIUS),
+        (mark_gap(0), "--attribute v:missing_value=", mark_gap(-9, missing_value=-9.0), WITH_GAP),
+        (mark_gap(-9), "--fill-value v=-9", mark_gap(-99, nodata=-99.0), WITH_GAP),
+        (mark_gap(-9), "--fill-value v=-9", mark_gap(-2, flag_values=np.float32([-2])), WITH_GAP),
+        (
+            mark_gap(-9),
+            "--fill-value v=-9",
+            mark_gap(-2, _FillValue=-2, missing_value=-3.0),
+            WITH_GAP,
+        ),
+    ],
+)
+def test_stored_correction_asks_about_a_file_of_another_encoding(
+    archive, first, option, later, expected
+):
+    first_path = archive.write_values(*first)
+    archive.ingest_files(*option.split())
+    first_path.unlink()
+    archive.write_values(*later, day=1)
+
+    answer = archive.list_readings("--append")[1]
+
+    assert_allclose(archive.load_values("--append", *answer)[RAMP.size :], expected, atol=0.006)
+
+
+def test_stored_correction_suits_other_packings_until_it_matters(archive):
+    archive.write_values(*REPACKED)
+    archive.ingest_files("--valid-range", "v=ignore")
+    other_range = np.int16([0, 5000])
+    archive.write_values(*pack_values(CELSIUS, 0.002, 21.0, **RANGE), day=1)
+    archive.write_values(*pack_values(CELSIUS, valid_range=other_range), day=2)
+
+    assert_allclose(archive.load_values("--append"), np.tile(CELSIUS, 3), atol=0.006)
+
+    archive.write_values(*pack_values(WITH_GAP, valid_range=other_range), day=3)
+    archive.assert_refused("--valid-range v=stored", options=["--append"])
+
+
+@pytest.mark.parametrize("is_appended", [False, True])
+@pytest.mark.parametrize("types", [("f4", "f8"), ("f8", "f4")], ids="_".join)
+def test_float32_steps_beside_float64_ones_equal_their_decimals(archive, types, is_appended):
+    archive.write_values(np.array([0.95, 0.15], types[0]), {})
+    if is_appended:
+        archive.ingest_files()
+    archive.write_values(np.array([0.95, 0.15], types[1]), {}, day=1)
+    archive.ingest_files(*["--append"] * is_appended)
+
+    for condition in ("v >= 0.95", "v > 0.15"):
+        result = archive.query_values({"name": "mask", "keep": condition})
+        assert_array_equal(result.v.notnull().values.ravel(), [True, False] * 2)
+
+
 def test_update_decides_an_unknown_scale(archive):
     archive.write_values(np.float32([2]), WARMING)
     archive.ingest_files()

@@ -8,6 +8,8 @@
 #include <optional>
 #include <set>
 
+#include "grid/appended_attributes.h"
+
 namespace nearcut {
 namespace {
 
@@ -42,7 +44,12 @@ bool is_shortest_decimal(double number, double width, double tolerance) {
 bool is_packed(const Packing& packing) { return packing.scale != 1 || packing.offset != 0; }
 
 bool has_float32_values(const DatasetVariable& variable) {
-  return variable.stored_type == DataType::float32 &&
+  static const std::string appended_name =
+      std::string(kAppendedPrefix).append(kWidenedTypeAttribute);
+  const bool is_widened = variable.stored_type == DataType::float64 &&
+                          (variable.attributes.contains(kWidenedTypeAttribute) ||
+                           variable.attributes.contains(appended_name));
+  return (variable.stored_type == DataType::float32 || is_widened) &&
          !std::ranges::all_of(variable.packings, is_packed);
 }
 

@@ -119,6 +119,8 @@ Result<CfFile> decode_cf_file(ArraySource& source, std::string_view file_name,
   for (const GriddedArray& array : gridded.arrays) {
     NEARCUT_RETURN_IF_ERROR(check_variable_name(array.array->name, file));
     NEARCUT_ASSIGN_OR_RETURN(file.variables.emplace_back(), read_variable(source, array, profile));
+    list_replaced_validity(*array.array, get_variable_profile(profile, array.array->name),
+                           file.replaced_attributes);
   }
   return file;
 }

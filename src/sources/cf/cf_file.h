@@ -60,13 +60,15 @@ struct CfVariable {
   PerAxis<std::optional<std::size_t>> dimension_indices;
 };
 
-/// An attribute that the profile replaces.
+/// An attribute that the profile replaces, or kFillValuesKey or kValidRangeKey.
 struct ReplacedAttribute {
   /// Empty for a global attribute.
   std::string variable_name;
   std::string name;
-  /// What the file states. Empty if it states nothing, or agrees with the profile.
+  /// Describes what the file states. Empty if the replacement suits the file in any case.
   std::string stated_text;
+  /// The text of the attribute in the file.
+  std::string own_text = {};
 };
 
 /// An open NetCDF file or Zarr store, interpreted by the CF conventions.

@@ -7,7 +7,9 @@
 
 #include "base/text.h"
 #include "grid/units.h"
-#include "sources/cf/attribute_numbers.h"
+#include "sources/cf/conventions.h"
+#include "sources/cf/valid_range.h"
+#include "sources/cf/variable_metadata.h"
 #include "sources/profile/profile_options.h"
 
 namespace nearcut {
@@ -40,35 +42,63 @@ std::string format_attribute(const SourceAttributes& attributes, const std::stri
   return fmt::format("{}", fmt::join(texts, " "));
 }
 
-/// A removal suits every file, so it is not listed.
+bool is_packing_attribute(const std::string& name) {
+  return name == "scale_factor" || name == "add_offset" || name == "_Unsigned";
+}
+
+/// The removal of any other attribute suits every file.
+bool does_attribute_decide_values(const std::string& name) {
+  return is_packing_attribute(name) || name == "_FillValue" || is_missing_value_attribute(name) ||
+         name.starts_with("valid_") || name == "flag_values" || name == "units" ||
+         name == "calendar";
+}
+
+/// `type` is absent for global attributes.
 void list_replaced_attributes(const std::string& variable_name, const VariableProfile& profile,
-                              const SourceAttributes& attributes,
+                              const SourceAttributes& attributes, std::optional<DataType> type,
                               std::vector<ReplacedAttribute>& replaced) {
   for (const auto& [name, text] : profile.attributes) {
-    const std::string stated = format_attribute(attributes, name);
-    const bool agrees = name == "units" ? are_units_equal(stated, text) : stated == text;
-    if (!text.empty()) {
-      replaced.push_back({variable_name, name, agrees ? "" : stated});
+    const std::string own_text = format_attribute(attributes, name);
+    std::string stated_text = own_text;
+    if (own_text == text || (name == "units" && !text.empty() && are_units_equal(own_text, text)) ||
+        (name == "_Unsigned" && type && is_floating_point(*type))) {
+      stated_text.clear();
+    } else if (type && is_packing_attribute(name)) {
+      // A tool that unpacks or repacks the values changes their type.
+      stated_text = fmt::format("{} for {}", own_text.empty() ? "absent" : own_text,
+                                get_data_type_name(*type));
+    }
+    if (!text.empty() || does_attribute_decide_values(name)) {
+      replaced.push_back({variable_name, name, std::move(stated_text), own_text});
     }
   }
 }
 
-void list_replaced_fill_values(const SourceArray& array, const VariableProfile& profile,
-                               std::vector<ReplacedAttribute>& replaced) {
-  const auto is_listed = [&](double stated) {
-    return std::isnan(stated) || std::ranges::any_of(*profile.fill_values, [&](ExactNumber value) {
-             return convert_to_stored_value(array, static_cast<double>(value)) ==
-                    convert_to_stored_value(array, stated);
-           });
-  };
-  for (const char* name : {"_FillValue", "missing_value"}) {
-    if (profile.fill_values && !profile.attributes.contains(name)) {
-      const bool agrees =
-          std::ranges::all_of(read_numbers(array, name).value_or(std::vector<double>()), is_listed);
-      replaced.push_back(
-          {array.name, name, agrees ? "" : format_attribute(array.attributes, name)});
-    }
+/// Lists the values that are missing only without the `fill_values` of `profile`.
+std::string describe_replaced_fill_values(const SourceArray& array, VariableProfile profile) {
+  const Result<DecodedArray> corrected = decode_array(array, profile);
+  profile.fill_values.reset();
+  const Result<DecodedArray> own = decode_array(array, profile);
+  if (!corrected || !own) {
+    return "";
   }
+  std::vector<double> values = own->metadata.packings.front().missing_values;
+  std::erase_if(values,
+                std::bind_front(&Packing::is_missing_value, corrected->metadata.packings.front()));
+  return fmt::format("{}", fmt::join(values, " "));
+}
+
+std::string describe_replaced_range(const SourceArray& array, const ValidRangeChoice& choice) {
+  const Result<Packing> stated = read_stated_range(array);
+  if (!stated || (std::isinf(stated->valid_min) && std::isinf(stated->valid_max))) {
+    return "";
+  }
+  const std::string range = fmt::format("{} to {}", stated->valid_min, stated->valid_max);
+  // A range in stored units holds for one packing.
+  return choice.mode == ValidRangeMode::stored
+             ? fmt::format("{} for {} * {} + {}", range, get_data_type_name(array.type),
+                           stated->scale, stated->offset)
+             : range;
 }
 
 }  // namespace
@@ -77,7 +107,7 @@ Result<std::vector<ReplacedAttribute>> apply_overrides(const SourceProfile& prof
                                                        ArraySource& source) {
   std::vector<ReplacedAttribute> replaced;
   const VariableProfile globals = get_variable_profile(profile, "");
-  list_replaced_attributes("", globals, source.attributes, replaced);
+  list_replaced_attributes("", globals, source.attributes, std::nullopt, replaced);
   replace_attributes(globals.attributes, source.attributes);
   for (SourceArray& array : source.arrays) {
     array.name = get_new_name(profile, array.name);
@@ -85,9 +115,8 @@ Result<std::vector<ReplacedAttribute>> apply_overrides(const SourceProfile& prof
       dimension = get_new_name(profile, dimension);
     }
     const VariableProfile variable = get_variable_profile(profile, array.name);
-    list_replaced_attributes(array.name, variable, array.attributes, replaced);
+    list_replaced_attributes(array.name, variable, array.attributes, array.type, replaced);
     apply_attribute_overrides(variable, array);
-    list_replaced_fill_values(array, variable, replaced);
   }
   for (const auto& [old_name, new_name] : profile.new_names) {
     if (std::ranges::count(source.arrays, new_name, &SourceArray::name) > 1) {
@@ -96,6 +125,17 @@ Result<std::vector<ReplacedAttribute>> apply_overrides(const SourceProfile& prof
     }
   }
   return replaced;
+}
+
+void list_replaced_validity(const SourceArray& array, const VariableProfile& profile,
+                            std::vector<ReplacedAttribute>& replaced) {
+  if (profile.fill_values) {
+    replaced.push_back({array.name, kFillValuesKey, describe_replaced_fill_values(array, profile)});
+  }
+  if (profile.valid_range) {
+    replaced.push_back(
+        {array.name, kValidRangeKey, describe_replaced_range(array, *profile.valid_range)});
+  }
 }
 
 void apply_attribute_overrides(const VariableProfile& profile, SourceArray& array) {

@@ -11,6 +11,10 @@ namespace nearcut {
 [[nodiscard]] Result<std::vector<ReplacedAttribute>> apply_overrides(const SourceProfile& profile,
                                                                      ArraySource& source);
 
+/// Appends what the `fill_values` and the `valid_range` of `profile` replace in a gridded array.
+void list_replaced_validity(const SourceArray& array, const VariableProfile& profile,
+                            std::vector<ReplacedAttribute>& replaced);
+
 /// Replaces the attributes of one array.
 void apply_attribute_overrides(const VariableProfile& profile, SourceArray& array);
 

@@ -17,24 +17,6 @@ namespace {
 
 constexpr std::int64_t kMaxSearchedValueCount = 16 * kSampleValueCount;
 
-/// Returns the option that adds `added` to the present missing values, and takes `removed` away.
-OptionValue make_fill_option(const LintedField& field, const std::vector<double>& added,
-                             std::optional<double> removed = std::nullopt) {
-  const DataType type = field.decoded.array.type;
-  std::vector<double> values = field.get_packing().missing_values;
-  values.insert(values.end(), added.begin(), added.end());
-  std::vector<ExactNumber> listed;
-  for (const double value : values) {
-    const bool is_always_missing =
-        is_floating_point(type) &&
-        (!std::isfinite(value) || value == get_netcdf_default_fill_value(type));
-    if (value != removed && !is_always_missing && std::ranges::count(listed, value) == 0) {
-      listed.push_back(value);
-    }
-  }
-  return make_field_option(field, "--fill-value", "=" + format_fill_value_list(listed));
-}
-
 /// Returns the largest measurement of a fraction, in the units of `variable`.
 std::optional<double> find_fraction_maximum(const DatasetVariable& variable) {
   std::string description = variable.name;
@@ -77,6 +59,23 @@ Result<bool> does_stored_chunk_have(const SourceArray& array, double value) {
 }
 
 }  // namespace
+
+OptionValue make_fill_option(const LintedField& field, const std::vector<double>& added,
+                             std::optional<double> removed) {
+  const DataType type = field.decoded.array.type;
+  std::vector<double> values = field.get_packing().missing_values;
+  values.insert(values.end(), added.begin(), added.end());
+  std::vector<ExactNumber> listed;
+  for (const double value : values) {
+    const bool is_always_missing =
+        is_floating_point(type) &&
+        (!std::isfinite(value) || value == get_netcdf_default_fill_value(type));
+    if (value != removed && !is_always_missing && std::ranges::count(listed, value) == 0) {
+      listed.push_back(value);
+    }
+  }
+  return make_field_option(field, "--fill-value", "=" + format_fill_value_list(listed));
+}
 
 LintResult check_implied_fill_value(const LintedField& field) {
   const SourceArray& array = field.decoded.array;

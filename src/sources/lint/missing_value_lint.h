@@ -7,6 +7,11 @@
 
 namespace nearcut {
 
+/// Returns the option that adds `added` to the present missing values, and takes `removed` away.
+[[nodiscard]] OptionValue make_fill_option(const LintedField& field,
+                                           const std::vector<double>& added,
+                                           std::optional<double> removed = std::nullopt);
+
 /// Asks about a fill value of the storage format that occurs, and may be a measurement.
 [[nodiscard]] LintResult check_implied_fill_value(const LintedField& field);
 

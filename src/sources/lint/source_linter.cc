@@ -1,7 +1,5 @@
 #include "sources/lint/source_linter.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
 #include "base/text.h"
@@ -10,10 +8,10 @@
 #include "grid/step_copying.h"
 #include "sources/cf/meaning_proposal.h"
 #include "sources/lint/axis_lint.h"
+#include "sources/lint/correction_lint.h"
 #include "sources/lint/missing_value_lint.h"
 #include "sources/lint/packing_lint.h"
 #include "sources/lint/range_lint.h"
-#include "sources/profile/profile_options.h"
 
 namespace nearcut {
 namespace {
@@ -82,7 +80,7 @@ Status SourceLinter::check_file(const std::string& path, const ArraySource& sour
                                 const CfFile& file) {
   path_ = path;
   for (const ReplacedAttribute& attribute : file.replaced_attributes) {
-    add_question(check_replaced_attribute(attribute));
+    add_question(check_replaced_attribute(profile_, attribute));
   }
   if (!profile_.step_period) {
     add_question(check_time_bounds(file.calendar, file.axes.time));
@@ -94,7 +92,7 @@ Status SourceLinter::check_file(const std::string& path, const ArraySource& sour
   }
   for (const CfVariable& variable : file.variables) {
     if (std::ranges::count(questions_, variable.metadata.name, &OpenQuestion::subject) == 0) {
-      NEARCUT_RETURN_IF_ERROR(check_variable(*source.find_array(variable.metadata.name)));
+      NEARCUT_RETURN_IF_ERROR(check_variable(*source.find_array(variable.metadata.name), file));
     }
   }
   return {};
@@ -109,7 +107,7 @@ std::optional<std::pair<double, double>> SourceLinter::find_value_range(
   return std::pair(history->second.sample.minimum, history->second.sample.maximum);
 }
 
-Status SourceLinter::check_variable(const SourceArray& array) {
+Status SourceLinter::check_variable(const SourceArray& array, const CfFile& file) {
   LintedField field{array, get_variable_profile(profile_, array.name)};
   NEARCUT_ASSIGN_OR_RETURN(field.decoded, decode_array(array, field.profile));
   const DatasetVariable& variable = field.decoded.metadata;
@@ -125,6 +123,11 @@ Status SourceLinter::check_variable(const SourceArray& array) {
   }
   NEARCUT_ASSIGN_OR_RETURN(std::optional<OpenQuestion> question,
                            check_absent_units(field, *history.units));
+  for (const ReplacedAttribute& attribute : file.replaced_attributes) {
+    if (!question && attribute.variable_name == array.name) {
+      NEARCUT_ASSIGN_OR_RETURN(question, check_replaced_validity(profile_, attribute, field));
+    }
+  }
   for (const FieldCheck check : list_field_checks(field.profile, is_sampled)) {
     if (!question) {
       NEARCUT_ASSIGN_OR_RETURN(question, check(field));
@@ -136,42 +139,6 @@ Status SourceLinter::check_variable(const SourceArray& array) {
     NEARCUT_ASSIGN_OR_RETURN(history.sample, summarize_values(field.decoded, kSampleValueCount));
   }
   return {};
-}
-
-std::optional<OpenQuestion> SourceLinter::check_replaced_attribute(
-    const ReplacedAttribute& attribute) const {
-  const auto& [variable_name, name, stated_text] = attribute;
-  const VariableProfile profile = get_variable_profile(profile_, variable_name);
-  const auto known = profile.replaced_attributes.find(name);
-  if (stated_text.empty() || known == profile.replaced_attributes.end() ||
-      known->second.contains(stated_text) || known->second.size() >= kMaxReplacedTextCount) {
-    return std::nullopt;
-  }
-  const std::string subject = fmt::format("{}:{}", variable_name, name);
-  const bool is_attribute = profile.attributes.contains(name);
-  const std::string correction =
-      is_attribute
-          ? profile.attributes.at(name)
-          : format_fill_value_list(profile.fill_values.value_or(std::vector<ExactNumber>()));
-  const auto make_reading = [&](const char* condition, const std::string& text) {
-    return Reading{condition,
-                   {is_attribute ? OptionValue("--attribute", subject + "=" + text)
-                                 : OptionValue("--fill-value", variable_name + "=" + text)},
-                   fmt::format("{} is {}", name, text)};
-  };
-  std::string own_text = stated_text;
-  if (!is_attribute) {
-    std::ranges::replace(own_text, ' ', ',');
-  }
-  return OpenQuestion{
-      subject,
-      fmt::format("{} is '{}', but the profile corrects files that state {}; --profile with a file "
-                  "that lacks the correction ends it",
-                  subject, stated_text,
-                  known->second.empty() ? "nothing else"
-                                        : fmt::format("'{}'", fmt::join(known->second, "' or '"))),
-      {make_reading("the correction suits this file too", correction),
-       make_reading("the file is right", own_text)}};
 }
 
 void SourceLinter::add_question(std::optional<OpenQuestion> question) {

@@ -10,9 +10,6 @@
 
 namespace nearcut {
 
-/// A correction has replaced at most this many texts of an attribute. One with more suits any file.
-inline constexpr std::size_t kMaxReplacedTextCount = 16;
-
 /// Finds the questions that a profile leaves open about the files of a series. It may read values,
 /// but nothing that it finds changes one.
 class SourceLinter {
@@ -40,9 +37,7 @@ class SourceLinter {
     ValueSummary sample;
   };
 
-  [[nodiscard]] Status check_variable(const SourceArray& array);
-  [[nodiscard]] std::optional<OpenQuestion> check_replaced_attribute(
-      const ReplacedAttribute& attribute) const;
+  [[nodiscard]] Status check_variable(const SourceArray& array, const CfFile& file);
   void add_question(std::optional<OpenQuestion> question);
 
   const SourceProfile profile_;

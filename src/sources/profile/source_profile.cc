@@ -30,7 +30,8 @@ void merge_variable_profile(const VariableProfile& changes, VariableProfile& mer
   // A correction that is given again applies to the present files, whatever they state.
   std::erase_if(merged.replaced_attributes, [&](const auto& entry) {
     return changes.attributes.contains(entry.first) ||
-           (changes.fill_values && (entry.first == "_FillValue" || entry.first == "missing_value"));
+           (changes.fill_values && entry.first == kFillValuesKey) ||
+           (changes.valid_range && entry.first == kValidRangeKey);
   });
   replace_entries(changes.replaced_attributes, merged.replaced_attributes);
 }
@@ -48,6 +49,11 @@ SourceProfile merge_source_profiles(const SourceProfile& base, const SourceProfi
   replace_entries(changes.new_names, merged.new_names);
   merged.variables.clear();
   for (const SourceProfile* profile : {&base, &changes}) {
+    for (auto& [name, variable] : merged.variables) {
+      if (profile->valid_range_mode && !variable.valid_range) {
+        variable.replaced_attributes.erase(kValidRangeKey);
+      }
+    }
     for (const auto& [name, variable] : profile->variables) {
       const bool is_new_name = std::ranges::count(merged.new_names | std::views::values, name) > 0;
       merge_variable_profile(variable,

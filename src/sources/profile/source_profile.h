@@ -54,6 +54,10 @@ struct ValidRangeChoice {
   bool operator==(const ValidRangeChoice&) const = default;
 };
 
+/// The keys of VariableProfile::replaced_attributes for `fill_values` and `valid_range`.
+inline constexpr const char* kFillValuesKey = "fill_values";
+inline constexpr const char* kValidRangeKey = "valid_range_choice";
+
 struct VariableProfile {
   /// These two affect no stored value. A dataset holds them in its DatasetVariable.
   std::optional<VariableKind> kind;
@@ -65,7 +69,7 @@ struct VariableProfile {
   std::optional<std::vector<ExactNumber>> fill_values;
   /// Replaces attributes before they are interpreted. An empty text removes one.
   std::map<std::string, std::string> attributes;
-  /// What earlier files stated in the attributes that `attributes` and `fill_values` replace. A
+  /// What the files stated for which `attributes`, `fill_values` and `valid_range` were given. A
   /// correction of those files need not suit a file that states something else.
   std::map<std::string, std::set<std::string>> replaced_attributes;
 

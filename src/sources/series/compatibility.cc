@@ -221,6 +221,9 @@ Status MetadataMerger::merge_attributes_and_type(const DatasetVariable& variable
                       get_data_type_name(merged.stored_type));
   }
   merged.stored_type = *type;
+  if (*type == DataType::float64 && history.types.contains(DataType::float32)) {
+    merged.attributes[std::string(kWidenedTypeAttribute)] = std::string("float32");
+  }
   merged.is_flag &= variable.is_flag;
   if (const auto units = variable.attributes.find("units");
       units != variable.attributes.end() &&

@@ -3,7 +3,7 @@
 #include "base/text.h"
 #include "sources/cf/meaning_proposal.h"
 #include "sources/cf/overrides.h"
-#include "sources/lint/source_linter.h"
+#include "sources/lint/correction_lint.h"
 #include "sources/profile/profile_toml.h"
 
 namespace nearcut {
@@ -58,6 +58,7 @@ Result<SeriesProfile> SeriesProfile::create(const SourceProfile& changes,
   }
   result.profile_ =
       merge_source_profiles(replaces_stored_profile ? SourceProfile() : stored, changes);
+  result.initial_profile_ = result.profile_;
   return result;
 }
 
@@ -95,7 +96,11 @@ void SeriesProfile::apply_to_new_variable(const Packing& first_packing,
 
 void SeriesProfile::record_file(const CfFile& file) {
   known_names_.insert(file.array_names.begin(), file.array_names.end());
-  for (const auto& [variable_name, name, stated_text] : file.replaced_attributes) {
+  for (const auto& [variable_name, name, stated_text, own_text] : file.replaced_attributes) {
+    // The lint has accepted this file for its values, which says nothing about the next one.
+    if (find_replaced_texts(initial_profile_, variable_name, name) != nullptr) {
+      continue;
+    }
     std::set<std::string>& texts = profile_.variables[variable_name].replaced_attributes[name];
     if (!stated_text.empty() && texts.size() < kMaxReplacedTextCount) {
       texts.insert(stated_text);

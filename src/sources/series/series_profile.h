@@ -46,6 +46,8 @@ class SeriesProfile {
   void apply_stated_meaning(DatasetVariable& variable) const;
 
   SourceProfile changes_;
+  /// `profile_` before any file was recorded.
+  SourceProfile initial_profile_;
   SourceProfile profile_;
   std::set<std::string> known_names_;
 };
