@@ -24,6 +24,7 @@ within a series. One flag on the axis records that CDO's bounds may be shorter t
 
 A stored correction can be wrong for a later file: `scale_factor` was misstated once, and is then stated correctly with
 another value. The profile therefore records what it has replaced, and a file that states something else is a question.
+The first version recorded only replaced texts, which [missed most corrections](../bugs/sp1-stored-corrections.md).
 
 ## Options that failed
 

@@ -127,6 +127,10 @@ def test_p31_range_in_other_units_needs_the_override(archive, stored, attributes
 def test_p33_default_fill_value_of_zarr_is_a_value_beside_a_missing_value(archive):
     archive.write_zarr(np.float32([0, 0, 8, 0]), {"missing_value": -9999})
     assert archive.load_values().mean() == 2
+    # Here the only zeros are those of the omitted chunk.
+    archive.write_zarr(np.float32([0, 0, 0, 8]), {"missing_value": -9999})
+    is_complete, _ = archive.list_readings("--replace")
+    assert_array_equal(archive.load_values("--replace", *is_complete), [0, 0, 0, 8])
 
 
 def test_p33_default_fill_value_of_zarr_alone_needs_the_override_if_zeros_occur(archive):

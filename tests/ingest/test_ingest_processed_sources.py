@@ -315,7 +315,7 @@ def test_contradicted_unsigned_range_needs_explicit_signedness(archive, stride):
 
 
 def test_range_from_before_repacking_is_refused(archive):
-    stored = np.int16(RAMP * 4500)
+    stored = np.int16(RAMP * 5000)
     attributes = {"valid_range": np.int16([-300, 4500]), "scale_factor": 0.01, "add_offset": 0.0}
     path = archive.write_values(stored, attributes)
     subprocess.run(["ncpdq", "-O", "--history", path, path], check=True)

@@ -45,7 +45,7 @@ def test_values_packed_by_ncpdq_stay_signed(archive, valid_max):
 @pytest.mark.parametrize("options", [["-Oa"], ["-O", "--reorder"]], ids="".join)
 def test_reordered_file_keeps_its_range(archive, options):
     attributes = {"valid_range": np.int16([-300, 4500]), "scale_factor": 0.01, "add_offset": 0.0}
-    stored = np.append(np.int16(RAMP * 4500), np.int16([4600, 4700, 9999]))
+    stored = np.int16(RAMP * 5000)
     path = archive.write_values(stored, attributes)
     subprocess.run(["ncpdq", *options, "time,lon,lat", path, path], check=True)
 

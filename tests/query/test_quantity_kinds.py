@@ -217,9 +217,11 @@ def test_degree_days_of_operand_without_units_need_parameter(cluster, dtype):
         with pytest.raises(InvalidQueryError, match="set 'difference'"):
             convert_derivation(expression, "degF")
         np.testing.assert_allclose(convert_derivation(expression, "degF", difference=True), 20)
-    with pytest.raises(InvalidQueryError, match="set 'difference'"):
-        convert_derivation("t / 10", "degC")
-    np.testing.assert_allclose(convert_derivation("t / 10", "degC", difference=False), 281.75)
+    for expression, expected in (("(t - 32) / 1.8", 303.15), ("t / 10", 281.75)):
+        with pytest.raises(InvalidQueryError, match="set 'difference'"):
+            convert_derivation(expression, "degC")
+        converted = convert_derivation(expression, "degC", difference=False)
+        np.testing.assert_allclose(converted, expected)
 
 
 @pytest.mark.parametrize("attributes", [{}, KELVIN], ids=str)

@@ -366,13 +366,18 @@ def test_p42_temperature_differences_get_no_offset(ingest):
         "anomaly_source": {"units_metadata": "temperature: on_scale"},
     }
     variables = differences | temperatures | {"e": {"long_name": "SST after bias correction"}}
-    values = {name: 2 if name in differences else 300 for name in variables}
+    # Only `units_metadata` makes 2 K an absolute temperature.
+    variables["cold_sst"] = {"standard_name": "sea_surface_temperature"}
+    values = {name: 300 if name in ("sst", "d", "e") else 2 for name in variables}
     dataset = ingest(**{name: make_series(values[name], **variables[name]) for name in variables})
 
     result = dataset.select(*differences, *temperatures).convert_units("degC").to_xarray()
     for name in differences | temperatures:
-        assert result[name].item() == pytest.approx(2 if name in differences else 26.85), name
-    assert_refused(dataset.select("e").convert_units("degC"), "set 'difference' to true or false")
+        expected = 2 if name in differences else values[name] - 273.15
+        assert result[name].item() == pytest.approx(expected), name
+    for name in ("e", "cold_sst"):
+        query = dataset.select(name).convert_units("degC")
+        assert_refused(query, "set 'difference' to true or false")
     assert_values(dataset.select("e").convert_units("degC", difference=False), "e", [26.85])
     for expression, expected in (
         ("sst - sses_bias", 24.85),

@@ -57,6 +57,42 @@ LintResult check_packing_synonyms(const LintedField& field) {
   return std::nullopt;
 }
 
+std::vector<std::string> list_unapplied_packing_synonyms(const DatasetVariable& stored) {
+  std::vector<std::string> names;
+  if (stored.packings.empty() || is_packed(stored.packings.back())) {
+    return names;
+  }
+  for (const auto& [scale_name, offset_name, has_one_meaning] : kPackingSynonyms) {
+    for (const auto& [name, identity] : {std::pair(scale_name, 1), std::pair(offset_name, 0)}) {
+      const auto numbers = get_attribute<std::vector<double>>(stored.attributes, name);
+      if (has_one_meaning && !numbers.empty() && numbers.front() != identity) {
+        names.emplace_back(name);
+      }
+    }
+  }
+  return names;
+}
+
+LintResult check_unapplied_packing(const LintedField& field,
+                                   const std::vector<std::string>& unapplied_names) {
+  Reading reading{"the new steps are to be like the stored ones"};
+  for (const std::string& name : unapplied_names) {
+    // The conventions remove an attribute that they have applied.
+    if (field.stated.attributes.contains(name) && !field.decoded.array.attributes.contains(name)) {
+      reading.options.push_back(make_attribute_option(field, name, std::nullopt));
+    }
+  }
+  if (reading.options.empty()) {
+    return std::nullopt;
+  }
+  return make_field_question(
+      field,
+      fmt::format("is unpacked with its attribute {}, but the stored steps were not; to unpack all "
+                  "steps, ingest all files with --replace",
+                  unapplied_names.front()),
+      {std::move(reading)});
+}
+
 LintResult check_hdf4_calibration(const LintedField& field) {
   const Packing& packing = field.get_packing();
   if (!field.decoded.array.attributes.contains("calibrated_nt") || packing.offset == 0 ||

@@ -71,8 +71,10 @@ SourceLinter::SourceLinter(SourceProfile profile, const Dataset* existing)
     const auto units = get_attribute<std::string>(variable.attributes, "units");
     const auto appended_units =
         get_attribute<std::string>(variable.attributes, std::string(kAppendedPrefix) + "units");
-    histories_[variable.name] = {.is_stored = true,
-                                 .units = units.empty() ? appended_units : units};
+    histories_[variable.name] = {
+        .is_stored = true,
+        .units = units.empty() ? appended_units : units,
+        .unapplied_packing_names = list_unapplied_packing_synonyms(variable)};
   }
 }
 
@@ -123,6 +125,10 @@ Status SourceLinter::check_variable(const SourceArray& array, const CfFile& file
   }
   NEARCUT_ASSIGN_OR_RETURN(std::optional<OpenQuestion> question,
                            check_absent_units(field, *history.units));
+  if (!question) {
+    NEARCUT_ASSIGN_OR_RETURN(question,
+                             check_unapplied_packing(field, history.unapplied_packing_names));
+  }
   for (const ReplacedAttribute& attribute : file.replaced_attributes) {
     if (!question && attribute.variable_name == array.name) {
       NEARCUT_ASSIGN_OR_RETURN(question, check_replaced_validity(profile_, attribute, field));

@@ -32,6 +32,7 @@ class SourceLinter {
     bool is_stored = false;
     /// Those of the existing dataset, or else of the first file.
     std::optional<std::string> units;
+    std::vector<std::string> unapplied_packing_names;
     std::optional<Packing> last_packing;
     std::int64_t file_count = 0;
     ValueSummary sample;

@@ -71,6 +71,26 @@ TEST(SourceLinterTest, SamplesALateFileWithAnotherPacking) {
   EXPECT_EQ(list_questions(sources).size(), 1U);
 }
 
+TEST(SourceLinterTest, AsksBeforeItUnpacksNewStepsBesideStoredOnesThatWereNot) {
+  const auto append_file = [](const Packing& packing, const std::vector<OptionValue>& options) {
+    ArraySource source = make_memory_source(int16, {100, 200}, {{"Slope", make_reals({0.01})}});
+    Dataset dataset;
+    dataset.variables.push_back(
+        {.name = "v", .attributes = {{"Slope", std::vector{0.01}}}, .packings = {packing}});
+    SourceLinter linter(make_profile(options), &dataset);
+    EXPECT_TRUE(linter.check_file("a.nc", source, decode_memory_source(source, options).value()));
+    return linter.get_questions();
+  };
+
+  const std::vector<OpenQuestion> questions = append_file({}, {});
+
+  ASSERT_EQ(questions.size(), 1U);
+  const Reading& reading = questions.front().readings.front();
+  EXPECT_EQ(reading.result, "2 valid values from 100 to 200, mean 150");
+  EXPECT_THAT(append_file({}, reading.options), IsEmpty());
+  EXPECT_THAT(append_file({.scale = 0.01}, {}), IsEmpty());
+}
+
 TEST(SourceLinterTest, AsksAboutTheRangeOfAConvertedFloatingPointVariable) {
   EXPECT_THAT(list_readings({make_memory_source(float32, make_ramp(-2, 3),
                                                 {{"valid_range", make_reals({0, 100})}})}),
