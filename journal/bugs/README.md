@@ -122,6 +122,7 @@
 - [N3: packed zeros became non-zero at large regrid ratios](n3-regrid-at-large-ratio.md)
 - [N4: a large `add_offset` made regrids inaccurate](n4-regrid-with-large-offset.md)
 - [A node that could not use etcd kept groups that it did not have](node-without-lease.md)
+- [An outdated gateway refused an ingest because of its catalog](outdated-ingest-refusal.md)
 - [O1: a day-old backup left the cluster degraded](o1-restore-after-expiry.md)
 - [O1: a restore's tag kept versions whose files were deleted (partly open)](o1-tagged-expired-versions.md)
 - [O10: a blocked disk of the etcd leader made healthy nodes `down`](o10-blocked-leader.md)

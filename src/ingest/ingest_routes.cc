@@ -24,10 +24,14 @@ Status begin_ingest(const IngestRoutes& routes, HttpExchange& exchange) {
   }
   NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
                            read_optional_write_token(exchange, routes.etcd, body));
-  NEARCUT_ASSIGN_OR_RETURN(
-      const IngestState state,
-      routes.opener.open_attempt(std::move(request), exchange.get_user(), token));
-  return exchange.send_response(kBinaryContentType, state.SerializeAsString());
+  const Result<IngestState> state =
+      routes.opener.open_attempt(std::move(request), exchange.get_user(), token);
+  // The root token is accepted without a confirmed catalog, and etcd may have been rolled back.
+  if (!state && state.error().code != ErrorCode::unavailable) {
+    NEARCUT_RETURN_IF_ERROR(routes.lease.confirm_catalog());
+  }
+  NEARCUT_RETURN_IF_ERROR(state);
+  return exchange.send_response(kBinaryContentType, state->SerializeAsString());
 }
 
 Status renew_ingest(const IngestRoutes& routes, HttpExchange& exchange) {

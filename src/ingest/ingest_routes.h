@@ -14,6 +14,7 @@ struct IngestRoutes {
 
   EtcdClient& etcd;
   DataCatalog& catalog;
+  CatalogLease& lease;
   Rpc& rpc;
   IngestOpener opener;
   IngestCommitter committer;

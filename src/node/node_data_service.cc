@@ -134,7 +134,10 @@ class NodeDataService final : public DataService {
     add_write_token_routes(server, node.etcd);
     add_synthesis_route(server, catalog_, poller);
     const IngestRoutes ingest_routes{
-        node.etcd, catalog_, node.rpc,
+        node.etcd,
+        catalog_,
+        node.catalog_lease,
+        node.rpc,
         IngestOpener(catalog_, node.membership, resolver_, blobs_, capacity, opening_memory_,
                      config.ingest_timeout),
         IngestCommitter(node.etcd, catalog_, node.catalog_lease, poller)};

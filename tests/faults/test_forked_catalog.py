@@ -20,6 +20,7 @@ from harness.testing.catalog_faults import (
     save_etcd_disks,
 )
 from harness.testing.proxies import run_through_proxy
+from harness.testing.retention import ingest_days
 from harness.testing.small_dataset import QUERY, generate_dataset
 
 SETTINGS = {"garbage_collection_interval_seconds": 1, "repair_delay_seconds": 600}
@@ -93,6 +94,27 @@ def test_half_of_the_witnesses_delete_nothing_after_a_drain_gives_them_a_majorit
         restore_from_snapshots(cluster, nodes)
         cluster.start()
         assert cluster.query(QUERY).equals(expected)
+
+
+def test_outdated_gateway_refuses_no_ingest_because_of_its_catalog():
+    with start_cluster(3, 1, settings=SETTINGS) as cluster:
+        ingest_days(cluster, range(2))
+        save_etcd_disks(cluster)
+        cluster.run("dataset", "delete", "feed")
+        # Synthetic data must not replace ingested data.
+        arguments = ["generate", "feed", "--days", 1, "--resolution", 10]
+        (request, *_) = run_through_proxy(cluster, "delayed_request", arguments, "/v1/ingests")[1]
+        cluster.stop()
+        roll_back_etcd(cluster)
+        for node in cluster.get_nodes("storage")[:1] + cluster.get_nodes("compute"):
+            for path in Path(node["data_dir"]).glob("catalog.*"):
+                path.unlink()
+        assert_start_is_refused(cluster)
+        wait_until(lambda: get_node_statuses(cluster), "the gateway has the old catalog")
+
+        response = list_gateway_clients(cluster)[0].send_request(*request)
+
+        assert json.load(response)["error"]["code"] == "unavailable"
 
 
 def test_no_file_is_deleted_before_most_witnesses_have_saved_the_reason():
