@@ -174,6 +174,9 @@
 - [SM2: one failed directory listing failed an append](sm2-directory-read-error.md)
 - [SM3: the restore of an old backup deleted a shard of the current catalog](sm3-copy-of-discarded-fork.md)
 - [SM4: three simulation seeds have violations (open)](sm4-unexplained-seeds.md)
+- [SP1: a stored correction misread a later file of another encoding](sp1-stored-corrections.md)
+- [SP2: a float64 file took the decimal rule from float32 steps](sp2-widened-float32.md)
+- [SP3: an append unpacked its steps beside stored ones that were not](sp3-unapplied-slope.md)
 - [TA1: `convert_units` skipped variables that are no outputs (with TA2)](ta1-unconverted-operands.md)
 - [TA10: a second regrid depended on the longitude convention](ta10-regrid-after-crop.md)
 - [TA11: a trend was converted with the tropical year](ta11-year-of-trend.md)
