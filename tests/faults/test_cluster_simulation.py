@@ -50,6 +50,16 @@ def test_seeds_exercise_the_operations_and_faults(reports):
     assert {"partitioned query", "reconnected partitioned query"} <= event_counts.keys()
 
 
+def test_followers_lose_their_relays_and_follow_them_again():
+    def read_log(seed):
+        command = [SIMULATION_BINARY, str(seed), "--verbose"]
+        return subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+    logs = map(read_log, range(SEED_COUNT))
+
+    assert any("following the catalog through the relay" in log for log in logs)
+
+
 def test_seed_replays_exactly_in_another_process(reports):
     assert run_seeds(5, 5, "--verbose") == reports[5:10]
     assert len({report["trace_hash"] for report in reports[5:10]}) == 5
