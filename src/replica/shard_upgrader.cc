@@ -35,6 +35,7 @@ class ShardUpgrader::Pass {
   Status upgrade_shards(const DataSnapshot& snapshot) {
     const PlacementMap& map = *snapshot.placement;
     const auto upgrade_extent = [&](const Dataset& dataset, const TimeExtent& extent) -> Status {
+      NEARCUT_RETURN_IF_ERROR(node_.store.upgrade_zarr_metadata(uuid_, extent.generation));
       for (const std::size_t group_index : map.list_node_groups(node_.node_id)) {
         NEARCUT_RETURN_IF_ERROR(
             map.visit_group_shards(group_index, dataset, extent, [&](const ShardDescriptor& shard) {

@@ -346,6 +346,19 @@ Status SegmentStore::add_zarr_metadata(const Dataset& dataset, const TimeExtent&
                                     add_metadata);
 }
 
+Status SegmentStore::upgrade_zarr_metadata(const std::string& dataset_uuid,
+                                           const std::string& generation) const {
+  FileBatch batch;
+  const auto upgrade_file = [&](Disk& disk, std::size_t, const fs::path& directory) {
+    const fs::path path = directory / "zarr.json";
+    const auto text = upgrade_array_metadata(read_file(disk, path).value_or(""));
+    return text ? batch.add_file(disk, path, *text) : Status();
+  };
+  NEARCUT_RETURN_IF_ERROR(visit_variable_directories(disks_.list_healthy_disks(), dataset_uuid,
+                                                     generation, upgrade_file));
+  return batch.commit_files();
+}
+
 bool SegmentStore::is_low_on_space() const {
   return std::ranges::all_of(disks_.get_disks(), [](const auto& disk) {
     return get_available_bytes(*disk) < kLowSpaceBytes;

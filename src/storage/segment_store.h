@@ -123,6 +123,10 @@ class SegmentStore {
   [[nodiscard]] Status add_zarr_metadata(const Dataset& dataset, const TimeExtent& extent,
                                          FileBatch& batch) const;
 
+  /// Applies upgrade_array_metadata() to each readable `zarr.json` of a generation.
+  [[nodiscard]] Status upgrade_zarr_metadata(const std::string& dataset_uuid,
+                                             const std::string& generation) const;
+
   /// Returns the bytes read from committed shards since the store was opened.
   [[nodiscard]] std::uint64_t get_read_bytes() const { return read_meter_.get_total_bytes(); }
 

@@ -18,6 +18,10 @@ Json describe_extension(std::string_view name, Json configuration) {
 
 Json describe_shape(const BlockShape& shape) { return {shape.time, 1, shape.lat, shape.lon}; }
 
+Json describe_codecs() {
+  return Json::array({describe_extension("nearcut.shard", Json::object())});
+}
+
 /// Zarr returns this value for shards that are on another node or disk.
 Json choose_fill_value(DataType type, const Packing& packing) {
   return visit_data_type(type, [&]<typename T>(T) -> Json {
@@ -95,8 +99,17 @@ std::string format_shard_array_metadata(const Dataset& dataset, std::size_t vari
        describe_extension("regular",
                           {{"chunk_shape", describe_shape(get_stored_shape(dataset, extent))}})},
       {"chunk_key_encoding", describe_extension("default", {{"separator", "."}})},
-      {"codecs", Json::array({describe_extension("nearcut.shard", Json::object())})},
+      {"codecs", describe_codecs()},
       {"attributes", attributes}};
+  return format_json(metadata, /*indent=*/2);
+}
+
+std::optional<std::string> upgrade_array_metadata(std::string_view text) {
+  Json metadata = Json::parse(text, /*cb=*/nullptr, /*allow_exceptions=*/false);
+  if (!metadata.is_object() || metadata["codecs"] == describe_codecs()) {
+    return std::nullopt;
+  }
+  metadata["codecs"] = describe_codecs();
   return format_json(metadata, /*indent=*/2);
 }
 

@@ -21,4 +21,8 @@ namespace nearcut {
                                                       std::size_t variable_index,
                                                       const TimeExtent& extent);
 
+/// Returns the `zarr.json` of format 1 with the codec that reads every format, or nothing if `text`
+/// has that codec or is no JSON object.
+[[nodiscard]] std::optional<std::string> upgrade_array_metadata(std::string_view text);
+
 }  // namespace nearcut
