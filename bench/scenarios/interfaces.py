@@ -70,7 +70,7 @@ def load_output(path: Path) -> np.ndarray:
 def load_result_stream(path: Path) -> np.ndarray:
     with path.open("rb") as file:
         while (frame := read_frame(file))[0] != FrameType.MANIFEST:
-            frame_type, payload, checksum, _ = frame
+            frame_type, payload, checksum = frame[:3]
             if frame_type == FrameType.DESCRIPTION:
                 description = ResultDescription(payload)
                 cursor = Cursor(description.computation_id, description.pinned_versions)

@@ -9,7 +9,7 @@ import os
 import socket
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -29,6 +29,7 @@ def start_child(
     child_socket: socket.socket,
     memory_bytes: int,
     cleanup: contextlib.ExitStack,
+    inherited_descriptors: Sequence[int] = (),
 ) -> np.ndarray:
     """Returns the shared memory, and closes `child_socket`. `cleanup` ends the process.
 
@@ -47,7 +48,7 @@ def start_child(
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
             env=os.environ | {"PYTHONPATH": search_path, "OPENBLAS_NUM_THREADS": "1"},
-            pass_fds=descriptors,
+            pass_fds=(*descriptors, *inherited_descriptors),
         )
         cleanup.enter_context(process)
         cleanup.callback(process.kill)

@@ -11,15 +11,17 @@ import mmap
 import os
 import sys
 import threading
-from collections.abc import Callable, Iterable, Iterator
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
 from nearcut.description import ResultDescription
-from nearcut.frames import ResultBuffer
+from nearcut.frames import PartialPage, ResultBuffer
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -35,8 +37,46 @@ HUGE_PAGE_BYTES = 2**21
 MAX_PARTIAL_PAGE_COUNT = 2048
 
 Position = tuple[int, ...]
-# Returns the file and the offset of a variable's chunk.
-ChunkLocator = Callable[[str, Position], tuple[str, int]]
+
+
+class SingleFileLocator(NamedTuple):
+    path: str
+    offsets: dict[str, dict[Position, int]]
+
+    def locate_chunk(self, name: str, position: Position) -> tuple[str, int]:
+        return self.path, self.offsets[name][position]
+
+
+@dataclass
+class DirectoryLocator:
+    """Each chunk is a file, which is allocated before its first write."""
+
+    root: Path
+    chunk_bytes: dict[str, int]
+    is_direct: bool
+    allocated_paths: set[str] = field(default_factory=set)
+
+    def locate_chunk(self, name: str, position: Position) -> tuple[str, int]:
+        if (path := get_chunk_path(self.root, name, position)) not in self.allocated_paths:
+            allocate_file(path, self.chunk_bytes[name], self.is_direct)
+            self.allocated_paths.add(path)
+        return path, 0
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Omits `allocated_paths`, which another thread may be changing."""
+        return DirectoryLocator, (self.root, self.chunk_bytes, self.is_direct)
+
+
+class ChunkLayout(NamedTuple):
+    """Located files have their full size; for direct writes, they should be allocated."""
+
+    description: ResultDescription
+    locator: SingleFileLocator | DirectoryLocator
+    is_direct: bool
+
+
+def get_chunk_path(root: Path, name: str, position: Sequence[int]) -> str:
+    return os.path.join(root, name, ".".join(map(str, position)) or "0")
 
 
 def map_in_threads(
@@ -98,69 +138,94 @@ def group_buffers(buffers: Iterable[ResultBuffer]) -> Iterator[list[ResultBuffer
 
 
 class ChunkFiles:
-    """The files must exist with their full size; for direct writes, they should be allocated."""
+    """Processes that share the file `lock_descriptor` may write the same `layout` concurrently."""
 
-    def __init__(
-        self, chunk_shape: tuple[int, ...], locate_chunk: ChunkLocator, is_direct: bool
-    ) -> None:
-        self._chunk_shape = chunk_shape
+    def __init__(self, layout: ChunkLayout, lock_descriptor: int | None) -> None:
+        self.layout = layout
+        self.lock_descriptor = lock_descriptor
+        self._chunk_shape = chunk_shape = layout.description.chunk_shape
         self._cell_strides = [
             math.prod(chunk_shape[axis + 1 :]) for axis in range(len(chunk_shape))
         ]
-        self._locate_chunk = locate_chunk
-        self._is_direct = is_direct
-        # A write can read and rewrite the gaps between its rows, which belong to other buffers.
         self._chunk_locks = [threading.Lock() for _ in range(CHUNK_LOCK_COUNT)]
         self._thread_memory = threading.local()
-        # The ends of direct writes. In ext4, writing one excludes all direct writes of its file.
-        self._partial_pages: collections.deque[tuple[threading.Lock, str, int, np.ndarray]] = (
-            collections.deque()
-        )
+        # In ext4, writing one excludes all direct writes of its file, so they are batched.
+        self._partial_pages: list[PartialPage] = []
 
     def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
-        for _ in map_in_threads(self._write_group, group_buffers(buffers), WRITE_THREAD_COUNT):
-            if len(self._partial_pages) >= MAX_PARTIAL_PAGE_COUNT:
-                self._write_partial_pages()
+        def write_group(group: list[ResultBuffer]) -> list[PartialPage]:
+            return [page for buffer in group for page in self.write_buffer(buffer)]
+
+        for pages in map_in_threads(write_group, group_buffers(buffers), WRITE_THREAD_COUNT):
+            self.add_partial_pages(pages)
         self._write_partial_pages()
 
-    def _write_group(self, buffers: list[ResultBuffer]) -> None:
-        for buffer in buffers:
-            for position, origin, values in split_at_chunks(buffer, self._chunk_shape):
-                path, offset = self._locate_chunk(buffer.variable, position)
-                strides = [stride * values.itemsize for stride in self._cell_strides]
-                lock = self._chunk_locks[hash((path, offset)) % CHUNK_LOCK_COUNT]
-                offset += sum(index * stride for index, stride in zip(origin, strides, strict=True))
-                with lock:
-                    self._write_values(lock, path, offset, values, strides)
+    def write_buffer(self, buffer: ResultBuffer) -> list[PartialPage]:
+        """The result must be passed to `add_partial_pages` in the process of `write_buffers`."""
+        pages = []
+        for position, origin, values in split_at_chunks(buffer, self._chunk_shape):
+            path, offset = self.layout.locator.locate_chunk(buffer.variable, position)
+            strides = [stride * values.itemsize for stride in self._cell_strides]
+            # The hash of a string differs between processes.
+            lock_index = zlib.crc32(f"{buffer.variable}{position}".encode()) % CHUNK_LOCK_COUNT
+            offset += sum(index * stride for index, stride in zip(origin, strides, strict=True))
+            with self._lock_chunk(lock_index):
+                pages += self._write_values(lock_index, path, offset, values, strides)
+        return pages
+
+    def add_partial_pages(self, pages: list[PartialPage]) -> None:
+        """Must be called on the thread of `write_buffers`, before that returns."""
+        self._partial_pages += pages
+        if len(self._partial_pages) >= MAX_PARTIAL_PAGE_COUNT:
+            self._write_partial_pages()
+
+    @contextlib.contextmanager
+    def _lock_chunk(self, lock_index: int) -> Iterator[None]:
+        """A write can read and rewrite the gaps between its rows, which belong to other buffers."""
+        with self._chunk_locks[lock_index]:
+            if self.lock_descriptor is None:
+                yield
+                return
+            # Windows lacks the module.
+            import fcntl
+
+            fcntl.lockf(self.lock_descriptor, fcntl.LOCK_EX, 1, lock_index)
+            try:
+                yield
+            finally:
+                fcntl.lockf(self.lock_descriptor, fcntl.LOCK_UN, 1, lock_index)
 
     def _write_values(
-        self, lock: threading.Lock, path: str, offset: int, values: np.ndarray, strides: list[int]
-    ) -> None:
-        """Writes the byte range that spans `values`."""
+        self, lock_index: int, path: str, offset: int, values: np.ndarray, strides: list[int]
+    ) -> list[PartialPage]:
+        """Writes the byte range that spans `values`, except the returned pages."""
         span_bytes = values.itemsize + sum(
             (size - 1) * stride for size, stride in zip(values.shape, strides, strict=True)
         )
         has_gaps = span_bytes > values.nbytes
-        if self._is_direct and not has_gaps and span_bytes >= MIN_DIRECT_WRITE_BYTES:
+        if self.layout.is_direct and not has_gaps and span_bytes >= MIN_DIRECT_WRITE_BYTES:
             span = self._get_huge_page()[offset % PAGE_BYTES :][:span_bytes]
             span.view(values.dtype).reshape(values.shape)[...] = values
             begin, end = -offset % PAGE_BYTES, span_bytes - (offset + span_bytes) % PAGE_BYTES
-            write_bytes(path, offset + begin, span[begin:end], os.O_DIRECT)
-            for start, page in ((0, span[:begin]), (end, span[end:])):
-                if page.size:
-                    self._partial_pages.append((lock, path, offset + start, page.copy()))
-        elif has_gaps:
+            write_bytes(path, offset + begin, span[begin:end].data, os.O_DIRECT)
+            return [
+                PartialPage(lock_index, path, offset + start, page.tobytes())
+                for start, page in ((0, span[:begin]), (end, span[end:]))
+                if page.size
+            ]
+        if has_gaps:
             span = np.fromfile(path, np.uint8, span_bytes, offset=offset)
             np.ndarray(values.shape, values.dtype, span.data, strides=strides)[...] = values
-            write_bytes(path, offset, span)
         else:
-            write_bytes(path, offset, values.ravel().view(np.uint8))
+            span = values.ravel().view(np.uint8)
+        write_bytes(path, offset, span.data)
+        return []
 
     def _write_partial_pages(self) -> None:
-        for _ in range(len(self._partial_pages)):
-            lock, path, offset, page = self._partial_pages.popleft()
-            with lock:
-                write_bytes(path, offset, page)
+        for page in self._partial_pages:
+            with self._lock_chunk(page.lock_index):
+                write_bytes(page.path, page.offset, memoryview(page.content))
+        self._partial_pages.clear()
 
     def _get_huge_page(self) -> np.ndarray:
         """A direct write from a huge page is one segment for the disk instead of hundreds."""
@@ -174,13 +239,13 @@ class ChunkFiles:
         return self._thread_memory.page
 
 
-def write_bytes(path: str, offset: int, content: np.ndarray, flags: int = 0) -> None:
+def write_bytes(path: str, offset: int, content: memoryview, flags: int = 0) -> None:
     """A file object would make more system calls, each of which hands over the GIL."""
     descriptor = os.open(path, os.O_WRONLY | getattr(os, "O_BINARY", 0) | flags)
     try:
         os.lseek(descriptor, offset, os.SEEK_SET)
-        while content.size:
-            content = content[os.write(descriptor, content.data) :]
+        while content:
+            content = content[os.write(descriptor, content) :]
     finally:
         os.close(descriptor)
 

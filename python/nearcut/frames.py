@@ -34,12 +34,33 @@ class FrameType(enum.IntEnum):
     PARTITIONS = 7
 
 
+class PartialPage(NamedTuple):
+    """An end of a direct write, which has not been written yet."""
+
+    lock_index: int
+    path: str
+    offset: int
+    content: bytes
+
+
+class WrittenBuffer(NamedTuple):
+    """A buffer that a receiver process has verified and written to the output."""
+
+    segment_id: int
+    sequence_number: int
+    buffer_count: int
+    value_bytes: int
+    partial_pages: list[PartialPage]
+
+
 class Frame(NamedTuple):
     type: int
     payload: np.ndarray
     checksum: int
     # The size of the payload as it was sent.
     transferred_bytes: int
+    # Replaces the payload.
+    written_buffer: WrittenBuffer | None = None
 
 
 @dataclass(frozen=True, eq=False)

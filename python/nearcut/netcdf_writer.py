@@ -4,6 +4,7 @@ The NetCDF library writes the metadata. It serializes all writes and compression
 bypass it.
 """
 
+import operator
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -13,28 +14,29 @@ import netCDF4
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 from nearcut.chunk_files import (
-    ChunkFiles,
+    ChunkLayout,
     Position,
+    SingleFileLocator,
     allocate_file,
     list_chunk_positions,
     should_write_directly,
 )
 from nearcut.description import ResultDescription, ResultVariable
 from nearcut.frames import ResultBuffer
-from nearcut.output import OutputWriter
+from nearcut.output import OutputWriter, write_chunks
 from nearcut.zarr_writer import COMPRESSION_LEVEL, ZarrWriter
 
 # The NetCDF library is not thread-safe, and xarray can use it in another thread.
 LIBRARY_LOCK: Any = NETCDF4_PYTHON_LOCK
 
 
-def read_chunk_offsets(array: h5py.Dataset) -> dict[tuple[int, ...], int]:
-    """Maps the first cell of each chunk to its offset in the file."""
+def read_chunk_offsets(array: h5py.Dataset) -> dict[Position, int]:
     if array.chunks is None:
         return {(0,) * array.ndim: array.id.get_offset()}
     offsets = {}
     array.id.chunk_iter(lambda chunk: offsets.update({chunk.chunk_offset: chunk.byte_offset}))
-    return offsets
+    chunk_shape = array.chunks
+    return {tuple(map(operator.floordiv, cell, chunk_shape)): offsets[cell] for cell in offsets}
 
 
 class NetcdfWriter(OutputWriter):
@@ -77,12 +79,7 @@ class NetcdfWriter(OutputWriter):
             }
         is_direct = should_write_directly(description, self._path.parent)
         allocate_file(path := str(self._path), self._path.stat().st_size, is_direct)
-        files = ChunkFiles(
-            description.chunk_shape,
-            lambda name, position: (path, offsets[name][self._get_origin(position)]),
-            is_direct,
-        )
-        files.write_buffers(buffers)
+        write_chunks(ChunkLayout(description, SingleFileLocator(path, offsets), is_direct), buffers)
 
     def close(self) -> None:
         with LIBRARY_LOCK:

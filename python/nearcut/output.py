@@ -12,11 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import ClassVar
 
+from nearcut.child_process import can_start_children
+from nearcut.chunk_files import ChunkFiles, ChunkLayout
 from nearcut.config import PathLike
 from nearcut.description import ResultDescription
 from nearcut.errors import InvalidQueryError
 from nearcut.frames import ResultBuffer
-from nearcut.stream import ResultStream
+from nearcut.stream import ResultStream, delegate_writes
 
 SYNC_INTERVAL_SECONDS = 0.03
 # Concurrent calls of fsync share the commits of the file system's journal.
@@ -38,6 +40,17 @@ class OutputWriter(abc.ABC):
 
     @abc.abstractmethod
     def close(self) -> None: ...
+
+
+def write_chunks(layout: ChunkLayout, buffers: Iterable[ResultBuffer]) -> None:
+    if not isinstance(buffers, ResultStream) or not can_start_children():
+        ChunkFiles(layout, None).write_buffers(buffers)
+        return
+    # The output's file system may lack locks. Closing the stream ends its processes, which must
+    # not write while the caller removes an incomplete output.
+    with open(os.memfd_create("nearcut-locks"), "rb") as lock_file, buffers:
+        delegate_writes(buffers, files := ChunkFiles(layout, lock_file.fileno()))
+        files.write_buffers(buffers)
 
 
 def sync_path(path: Path) -> None:

@@ -12,7 +12,7 @@ from collections.abc import Generator, Iterator
 
 from nearcut.child_process import can_start_children
 from nearcut.errors import DataLossError, UnavailableError
-from nearcut.frames import Frame, ResultBuffer
+from nearcut.frames import Frame, PartialPage, ResultBuffer
 from nearcut.gateway_monitor import record_gateway_failure, run_in_background
 from nearcut.partition_table import MAX_AUTOMATIC_CONNECTION_COUNT, Ending, PartitionTable
 from nearcut.query_try import Frames, JobState, QueryTry, receive_response
@@ -148,7 +148,7 @@ class PartitionStreams:
 
     def _accept_partition_event(
         self, reader: ResponseReader, event: list[Frame] | Exception
-    ) -> Iterator[ResultBuffer]:
+    ) -> Iterator[ResultBuffer | None]:
         query_try = reader.query_try
         index = query_try.request.body["partition"]
         transfer = self.table.transfers[index]
@@ -161,6 +161,11 @@ class PartitionStreams:
                     transfer.value_bytes += buffer.data.nbytes
                     transfer.transferred_bytes += frame.transferred_bytes
                     yield buffer
+                elif written := frame.written_buffer:
+                    transfer.value_bytes += written.value_bytes
+                    transfer.transferred_bytes += frame.transferred_bytes
+                    self._add_partial_pages(written.partial_pages)
+                    yield None
         except REQUEST_ERRORS as error:
             self._handle_failure(index, query_try, error)
         else:
@@ -169,6 +174,13 @@ class PartitionStreams:
                 return
             self._end_connection(index, Ending.COMPLETED)
         self._open_connections()
+
+    def _add_partial_pages(self, pages: list[PartialPage]) -> None:
+        assert self._job.chunk_files
+        try:
+            self._job.chunk_files.add_partial_pages(pages)
+        except OSError as error:
+            raise PartitionError from error
 
     def _handle_failure(self, index: int, query_try: QueryTry, error: Exception) -> None:
         if (cause := classify_error(error, was_accepted=True)) is None:
@@ -222,7 +234,7 @@ class PartitionStreams:
             return self._idle_processes.pop()
         if self._uses_processes and PROCESS_PERMITS.acquire(blocking=False):
             try:
-                return ReceiverProcess(self._job.connection)
+                return ReceiverProcess(self._job.connection, self._job.chunk_files)
             except OSError:
                 # The limit on processes or descriptors has been reached.
                 PROCESS_PERMITS.release()

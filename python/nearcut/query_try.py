@@ -11,6 +11,7 @@ from typing import NamedTuple, cast
 
 import numpy as np
 
+from nearcut.chunk_files import ChunkFiles
 from nearcut.connection import Connection
 from nearcut.cursor import Cursor, parse_cursor
 from nearcut.description import ResultDescription
@@ -71,6 +72,8 @@ class JobState:
     job_id: str = field(default_factory=lambda: secrets.token_hex(8))
     description: ResultDescription | None = None
     log: ConnectionLog = field(default_factory=ConnectionLog)
+    # If set, receiver processes write their buffers there instead of passing them on.
+    chunk_files: ChunkFiles | None = None
 
     def has_whole_result(self) -> bool:
         assert self.cursor and self.description
@@ -115,12 +118,22 @@ class QueryTry:
             if frame.type != FrameType.BUFFER or not job.description or not job.cursor:
                 self._accept_message(frame.type, frame.payload)
                 return None
-            buffer = decode_buffer(frame.payload, frame.checksum, job.description, job.cursor)
+            if written := frame.written_buffer:
+                buffer = None
+                job.cursor = job.cursor.add_buffer(
+                    written.segment_id,
+                    written.sequence_number,
+                    written.buffer_count,
+                    frame.checksum,
+                    written.value_bytes,
+                )
+            else:
+                buffer = decode_buffer(frame.payload, frame.checksum, job.description, job.cursor)
+                job.cursor = buffer.next_cursor
         except (ValueError, LookupError, TypeError, OverflowError, struct.error) as error:
             raise DataLossError(
                 f"result frame of type={frame.type} is malformed: {error}"
             ) from error
-        job.cursor = buffer.next_cursor
         job.log.transferred_bytes += frame.transferred_bytes
         self.progress.buffer_count += 1
         return buffer

@@ -7,6 +7,7 @@ from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from typing import Self
 
+from nearcut.chunk_files import ChunkFiles
 from nearcut.connection import JSON_STALL_TIMEOUT_SECONDS, Connection
 from nearcut.cursor import Cursor
 from nearcut.description import ResultDescription
@@ -229,3 +230,8 @@ class ResultStream:
             self._run.job.cursor = delivered_cursor or self._run.job.cursor
             self.__exit__(type(error))
             raise
+
+
+def delegate_writes(stream: ResultStream, files: ChunkFiles) -> None:
+    """`stream` then omits the buffers that its receiver processes write to `files`."""
+    stream._run.job.chunk_files = files

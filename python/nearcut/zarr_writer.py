@@ -10,9 +10,10 @@ from pathlib import Path
 import numpy as np
 
 from nearcut.chunk_files import (
-    ChunkFiles,
+    ChunkLayout,
+    DirectoryLocator,
     Position,
-    allocate_file,
+    get_chunk_path,
     list_chunk_positions,
     map_in_threads,
     should_write_directly,
@@ -20,7 +21,7 @@ from nearcut.chunk_files import (
 from nearcut.description import ResultDescription, ResultVariable
 from nearcut.errors import JsonObject
 from nearcut.frames import ResultBuffer
-from nearcut.output import OutputWriter
+from nearcut.output import OutputWriter, write_chunks
 
 ZARR_FORMAT = 2
 COMPRESSION_LEVEL = 1
@@ -57,16 +58,8 @@ class ZarrWriter(OutputWriter):
 
     def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
         is_direct = should_write_directly(self._description, self._root)
-        chunk_paths: dict[tuple[str, Position], str] = {}
-
-        def locate_chunk(name: str, position: Position) -> tuple[str, int]:
-            if (path := chunk_paths.get((name, position))) is None:
-                path = str(self._get_chunk_path(name, position))
-                allocate_file(path, self._chunk_bytes[name], is_direct)
-                chunk_paths[name, position] = path
-            return path, 0
-
-        ChunkFiles(self._description.chunk_shape, locate_chunk, is_direct).write_buffers(buffers)
+        locator = DirectoryLocator(self._root, self._chunk_bytes, is_direct)
+        write_chunks(ChunkLayout(self._description, locator, is_direct), buffers)
 
     def close(self) -> None:
         """No file stays open between writes."""
@@ -94,7 +87,7 @@ class ZarrWriter(OutputWriter):
         )
 
     def _get_chunk_path(self, name: str, position: Sequence[int]) -> Path:
-        return self._root.joinpath(name, ".".join(map(str, position)) or "0")
+        return Path(get_chunk_path(self._root, name, position))
 
     def _describe_codecs(self, variable: ResultVariable) -> JsonObject:
         return {}

@@ -1,13 +1,19 @@
 """The Python client's NetCDF writer is deterministic, and safe beside xarray."""
 
 import contextlib
+import errno
+import os
+import resource
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import psutil
 import pytest
 import xarray as xr
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
-from nearcut import chunk_files
+import nearcut
+from harness.stream_proxy import start_stream_proxy
+from nearcut import chunk_files, partition_streams
 from nearcut.netcdf_writer import NetcdfWriter
 
 
@@ -49,3 +55,103 @@ def test_parallel_and_direct_writes_keep_all_values(
 
     with xr.open_dataset(path) as output:
         xr.testing.assert_equal(output.load(), query.to_xarray())
+
+
+@pytest.fixture
+def parent_buffers(monkeypatch):
+    """Enables processes and direct writes, and lists the buffers that this process writes."""
+    monkeypatch.setattr(partition_streams, "MIN_PROCESS_RESULT_BYTES", 0)
+    monkeypatch.setattr(chunk_files, "MIN_DIRECT_RESULT_BYTES", 0)
+    buffers, write_buffer = [], chunk_files.ChunkFiles.write_buffer
+
+    def record_buffer(files, buffer):
+        buffers.append(buffer)
+        return write_buffer(files, buffer)
+
+    monkeypatch.setattr(chunk_files.ChunkFiles, "write_buffer", record_buffer)
+    return buffers
+
+
+@pytest.fixture(scope="module")
+def wide_dataset(cluster):
+    """Its buffers are long enough for direct writes."""
+    cluster.run(
+        "generate", "wide", "--days", 12, "--resolution", 0.25, "--segment-shape", "4,250,400"
+    )
+    return "wide"
+
+
+def list_receiver_processes():
+    children = psutil.Process().children()
+    return [child for child in children if "receiver_process" in "".join(child.cmdline())]
+
+
+def assert_output_equals(path, query):
+    with xr.open_dataset(path) as output:
+        xr.testing.assert_equal(output.load(), query.to_xarray(connections=1))
+
+
+@pytest.mark.parametrize("extension", ["nc", "zarr"])
+@pytest.mark.parametrize("box", [{}, {"lat": (-61, 70), "lon": (-171, 150)}])
+def test_receiver_processes_write_all_values(
+    client, wide_dataset, parent_buffers, tmp_path, box, extension
+):
+    query, path = client.dataset(wide_dataset).select(**box), tmp_path / f"result.{extension}"
+
+    (query.to_netcdf if extension == "nc" else query.to_zarr)(path, connections=6)
+
+    assert not parent_buffers
+    assert_output_equals(path, query)
+
+
+@pytest.mark.parametrize("fault", ["close", "corrupt", "drop", "repeat"])
+def test_output_is_unchanged_by_a_fault_of_one_partition(
+    cluster, client, wide_dataset, parent_buffers, tmp_path, fault
+):
+    query, path = {"dataset": wide_dataset, "variables": ["sst"]}, tmp_path / "result.nc"
+    # The first response holds the job's slot, and has no buffer.
+    with start_stream_proxy(cluster, [("close", 0), (fault, 2)]) as (view, _):
+        statistics = nearcut.connect(view.config_path).query(query).to_netcdf(path, connections=3)
+
+    assert statistics["reconnect_count"] >= 1
+    assert_output_equals(path, client.query(query))
+
+
+@pytest.mark.parametrize("fault", ["kill", "file_size_limit"])
+def test_parent_writes_what_its_processes_cannot(
+    client, wide_dataset, parent_buffers, tmp_path, monkeypatch, fault
+):
+    receive_batches = partition_streams.ReceiverProcess.receive_batches
+
+    def receive_with_fault(process, request):
+        for batch in receive_batches(process, request):
+            if any(frame.written_buffer for frame in batch):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    for child in list_receiver_processes():
+                        if fault == "kill":
+                            child.kill()
+                        else:
+                            child.rlimit(resource.RLIMIT_FSIZE, (0, 0))
+            yield batch
+
+    monkeypatch.setattr(partition_streams.ReceiverProcess, "receive_batches", receive_with_fault)
+    query = client.dataset(wide_dataset).select()
+
+    query.to_netcdf(tmp_path / "result.nc", connections=2)
+
+    assert parent_buffers
+    assert_output_equals(tmp_path / "result.nc", query)
+
+
+def test_write_error_leaves_no_file_and_no_process(
+    client, wide_dataset, parent_buffers, tmp_path, monkeypatch
+):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    monkeypatch.setattr(chunk_files.ChunkFiles, "add_partial_pages", fail_write)
+
+    with pytest.raises(OSError, match="No space left"):
+        client.dataset(wide_dataset).select().to_zarr(tmp_path / "result.zarr", connections=4)
+
+    assert not list(tmp_path.iterdir()) and not list_receiver_processes()
