@@ -33,6 +33,8 @@ def write_contents(cluster):
     ingest_days("appended", 1, range(5), "--segment-shape", "4,7,9")
     for version, days in enumerate(([5], [6, 7, 8], [9]), start=2):
         ingest_days("appended", version, days, "--append")
+    if "untag" in cluster.run("dataset", "--help").stdout:
+        cluster.run("dataset", "tag", "appended", "paper", "--version", 2)
     ingest_days("replaced", 1, [0, 1])
     ingest_days("replaced", 2, [3], "--replace")
     ingest_days("deleted", 1, [4])

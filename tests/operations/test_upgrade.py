@@ -29,6 +29,7 @@ RELEASE_COMMIT = "ab8f75c"
 FIXTURE_PATHS = {
     RELEASE_COMMIT: REPOSITORY_DIRECTORY / "tests/fixtures/cluster-v1.tar.xz",
     "2c3af03": REPOSITORY_DIRECTORY / "tests/fixtures/cluster-v2.tar.xz",
+    "ddc321e": REPOSITORY_DIRECTORY / "tests/fixtures/cluster-v3.tar.xz",
 }
 RELEASE_BINARY = os.environ.get("NEARCUT_RELEASE_BINARY")
 QUERY = {"dataset": "appended", "version": 4, "variables": ["sst"], "dtype": "float64"}
@@ -241,6 +242,13 @@ def test_tokens_roles_and_restrictions_are_kept(cluster):
     assert statuses == {"alice": [200] * 3, "bob": [200, 403, 403], "revoked": [401] * 3}
 
 
+@pytest.mark.parametrize("commit", ["ddc321e"])
+def test_tag_is_kept(cluster):
+    sources = load_sources(cluster, "appended", 1, 2)
+
+    assert_dataset_equals(cluster, "appended", *sources, version="paper")
+
+
 def list_format_keys(cluster):
     member, prefix = cluster.get_nodes("metadata")[0], b"catalog/data/v1/format"
     response = call_etcd_member(member, "kv/range", key=prefix + b"/", range_end=prefix + b"0")
@@ -253,7 +261,9 @@ def test_upgrade_writes_formats_that_the_releases_do_not_know(cluster):
         assert " version=3 " in Path(node["data_dir"], "label").read_text()
 
 
+@pytest.mark.parametrize("commit", [RELEASE_COMMIT, "2c3af03"])
 def test_upgrade_repairs_a_corrupt_replica_without_a_read(tmp_path, commit):
+    """Only these releases copied replicas without verifying them."""
     shutil.unpack_archive(FIXTURE_PATHS[commit], tmp_path)
     directory = tmp_path / "data/storage-0"
     # The release has just finished a scrub.
