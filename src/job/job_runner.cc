@@ -411,6 +411,13 @@ class JobRunner {
                        : std::nullopt;
           };
     }
+    if (request_.partition_index) {
+      request.is_missing_in_other_partition =
+          [cursor = *request_.cursor, index = *request_.partition_index](std::int64_t segment_id) {
+            return !cursor.partitions->has_segment(index, segment_id) &&
+                   !cursor.is_segment_complete(segment_id);
+          };
+    }
     request.select_compression = sink_.make_compression_selector();
     coordinator_id_ = request.coordinator_id;
     run_start_time_ = Clock::now();

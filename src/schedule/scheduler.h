@@ -97,6 +97,10 @@ struct JobRequest {
   /// lacks, or nothing if it has the whole segment. If empty, the client has no frame. The argument
   /// is a JobDescription::get_tile_index().
   std::function<std::optional<std::int64_t>(std::int64_t segment_id)> find_first_missing_frame;
+  /// Returns true for the result segments that the client lacks and that other partitions of its
+  /// query compute. The list of unreadable input covers them too. May be empty. Takes the same
+  /// argument.
+  std::function<bool(std::int64_t segment_id)> is_missing_in_other_partition;
   /// Returns the compression that the client's link needs at this moment. If empty, the client
   /// accepts only uncompressed frames. Must not block.
   std::function<ResultCompression()> select_compression;

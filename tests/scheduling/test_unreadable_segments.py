@@ -36,6 +36,25 @@ def test_list_covers_all_runs_that_a_task_reads():
     assert error["unreadable_segments"] == [[0, 16]] or not error["is_segment_list_complete"]
 
 
+@pytest.mark.parametrize("filters", [[], [{"name": "reduce_time"}]])
+def test_list_covers_all_partitions(filters):
+    settings = {"unreadable_timeout_seconds": 1}
+    with start_cluster(storage_count=2, compute_count=1, settings=settings) as cluster:
+        options = ["--days", 8, "--resolution", 10, "--segment-shape", "4,9,9"]
+        cluster.run("generate", "sst", *options)
+        query = nearcut.connect(cluster.config_path).query({"dataset": "sst", "filters": filters})
+        with query.stream(connections=2) as stream:
+            assert json.loads(next(stream).cursor)["partitions"]
+        for path in cluster.directory.glob("data/*/shards/*/*/*/c.*"):
+            path.unlink()
+
+        with pytest.raises(nearcut.UnreadableSegmentsError) as failure:
+            query.to_xarray(connections=2)
+
+    assert failure.value.details["unreadable_segments"] == [[0, 16]]
+    assert failure.value.details["is_segment_list_complete"]
+
+
 def test_gateway_without_etcd_lists_segments_in_its_unavailable_error():
     settings = {"unreadable_timeout_seconds": 1}
     with start_cluster(storage_count=2, compute_count=1, settings=settings) as cluster:

@@ -72,20 +72,37 @@ ExecutionId ReadabilityCheck::start_task(TaskId task, const Route& route,
                                           .input_bytes = input_bytes});
 }
 
-std::optional<TaskId> ReadabilityCheck::take_next_task() {
-  while (remaining_.get_task_count() == 0) {
+std::optional<std::int64_t> ReadabilityCheck::take_next_segment() {
+  const std::int64_t segment_count = job_.description.get_segment_count();
+  while (!open_segment_ids_.empty() || next_segment_id_ < segment_count) {
     std::int64_t segment_id = 0;
-    if (!open_segment_ids_.empty()) {
-      segment_id = open_segment_ids_.front();
-      open_segment_ids_.pop_front();
-    } else if (next_segment_id_ < job_.description.get_segment_count()) {
+    if (open_segment_ids_.empty()) {
       segment_id = next_segment_id_++;
     } else {
-      return std::nullopt;
+      segment_id = open_segment_ids_.front();
+      open_segment_ids_.pop_front();
     }
     if (job_.find_first_missing_frame(segment_id)) {
-      remaining_ = {segment_id, 0, job_.description.get_task_count(segment_id)};
+      return segment_id;
     }
+  }
+  const auto& is_missing = job_.request.is_missing_in_other_partition;
+  while (is_missing && next_other_segment_id_ < segment_count) {
+    const std::int64_t segment_id = next_other_segment_id_++;
+    if (is_missing(job_.description.get_tile_index(segment_id))) {
+      return segment_id;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<TaskId> ReadabilityCheck::take_next_task() {
+  while (remaining_.get_task_count() == 0) {
+    const std::optional<std::int64_t> segment_id = take_next_segment();
+    if (!segment_id) {
+      return std::nullopt;
+    }
+    remaining_ = {*segment_id, 0, job_.description.get_task_count(*segment_id)};
   }
   return TaskId{remaining_.segment_id, remaining_.begin++};
 }

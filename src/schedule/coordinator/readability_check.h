@@ -13,7 +13,8 @@ namespace nearcut::schedule {
 /// check's deadline.
 class ReadabilityCheck : private TaskOwner {
  public:
-  /// Covers `open_segment_ids` and the segments from `next_segment_id` on.
+  /// Covers `open_segment_ids` and the segments from `next_segment_id` on, and then the missing
+  /// segments of the other partitions.
   ReadabilityCheck(JobContext& job, const std::vector<std::int64_t>& open_segment_ids,
                    std::int64_t next_segment_id, Error cause);
 
@@ -28,6 +29,7 @@ class ReadabilityCheck : private TaskOwner {
   ExecutionId start_task(TaskId task, const Route& route, std::uint64_t input_bytes) override;
   bool reserve_hedge(TaskId /*task*/) override { return false; }
 
+  [[nodiscard]] std::optional<std::int64_t> take_next_segment();
   [[nodiscard]] std::optional<TaskId> take_next_task();
   /// Returns false before the deadline. Otherwise counts the task as unchecked, and lists its run
   /// if no replica of that is reachable.
@@ -41,6 +43,7 @@ class ReadabilityCheck : private TaskOwner {
   Time next_sweep_time_{};
   std::deque<std::int64_t> open_segment_ids_;
   std::int64_t next_segment_id_;
+  std::int64_t next_other_segment_id_ = 0;
   /// The remaining tasks of the current segment.
   Subtree remaining_;
   std::int64_t probe_count_ = 0;
