@@ -141,6 +141,8 @@
 - [O9, K3: a disk of a lost etcd cluster overwrote its successor](o9-disk-of-lost-cluster.md)
 - [Open bugs](open-bugs.md)
 - [Q1: another user's ingest blocked the restore of a deleted dataset](q1-reused-name.md)
+- [RE1: a partitioned job listed the unreadable segments of one partition](re1-unreadable-segments-of-one-partition.md)
+- [RE2: a partition kept retrying a failed gateway while the others were full](re2-retries-of-failed-gateway.md)
 - [R1: a drain ended with one intact copy](r1-unverified-drain.md)
 - [R10: a restart forgot corrupt shards, and one flipped bit prevented it](r10-restart.md)
 - [R11: a long correction never committed in a partial partition](r11-readmission-livelock.md)

@@ -189,6 +189,9 @@ class PartitionStreams:
         is_refused = cause == Cause.REFUSED
         self._end_connection(index, Ending.REFUSED if is_refused else Ending.FAILED)
         if is_refused and self._readers:
+            # The partition only waits for its turn, so its failures must not add up to a timeout.
+            self._policies[index] = ReconnectPolicy(len(self._job.connection.config.endpoints))
+            self._failure_counts[index] = 0
             return
         self._job.log.add_reconnection(cause.value, error)
         if cause == Cause.STALLED:

@@ -90,12 +90,13 @@ class PartitionTable:
         costs = {
             gateway_index: (max(gateway.avoided_until, now), gateway.connection_count)
             for gateway_index, gateway in self._gateways.items()
-            if not (gateway.has_refused and now < gateway.avoided_until and self.transfers)
         }
-        if index is None or not costs or len(self.transfers) >= self._connection_limit:
+        gateway = self._gateways[gateway_index := min(costs, key=costs.__getitem__)]
+        must_wait = gateway.has_refused and now < gateway.avoided_until and self.transfers
+        if index is None or must_wait or len(self.transfers) >= self._connection_limit:
             return None
-        self.transfers[index] = transfer = Transfer(min(costs, key=costs.__getitem__), now)
-        self._gateways[transfer.gateway_index].connection_count += 1
+        self.transfers[index] = Transfer(gateway_index, now)
+        gateway.connection_count += 1
         return index
 
     def record_fraction(self, index: int, completed_fraction: float) -> None:

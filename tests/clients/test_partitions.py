@@ -16,6 +16,8 @@ from harness.gateway import ResultStream, add_user, list_gateway_clients
 from harness.partial_output import wait_until_checkpointed
 from harness.stream_proxy import start_stream_proxy
 from nearcut import partition_streams
+from nearcut.cursor import Cursor, PartitionLayout
+from nearcut.partition_table import Ending, PartitionTable
 
 STREAM_FAULTS = ["close", "stall", "corrupt", "drop", "repeat"]
 # Applies to the response that holds the job's slot, which has no buffer.
@@ -222,6 +224,19 @@ def test_python_cursor_resumes_in_another_process(
 
     keys = [[item.segment_id, item.sequence_number] for item in buffers] + later_keys
     assert sorted(keys) == [list(item[:2]) for item in list_buffers(client.query(query).stream())]
+
+
+def test_python_waits_for_a_full_gateway_instead_of_retrying_a_failed_one():
+    cursor = Cursor("", {}, partitions=PartitionLayout(1, [0, 1, 2], is_time_innermost=False))
+    table = PartitionTable(cursor, result_bytes=2, connection_count=2, gateway_order=[0, 1])
+    assert [table.start_connection(now=0) for _ in range(2)] == [0, 1]
+    table.end_connection(1, Ending.FAILED, now=0)
+    assert table.transfers[table.start_connection(now=0)].gateway_index == 0
+
+    table.end_connection(1, Ending.REFUSED, now=0)
+
+    assert table.start_connection(now=0) is None
+    assert table.transfers[table.start_connection(now=3)].gateway_index == 0
 
 
 def test_job_takes_one_slot_of_its_user(cluster, query, dataset_name):

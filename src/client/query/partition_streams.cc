@@ -113,6 +113,8 @@ std::chrono::milliseconds PartitionStreams::record_failure(PartitionTable::Assig
                                                            const Error& error) {
   PartitionState& partition = partitions_[assignment.partition_index];
   if (failure.cause == Cause::refused && table_.get_connection_count() > 1) {
+    // The partition only waits for its turn, so its earlier failures must not add up to a timeout.
+    partition = {ReconnectPolicy(context_.endpoints.size())};
     return {};
   }
   log_.add_reconnection(get_cause_name(failure.cause), error.message);

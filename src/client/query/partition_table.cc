@@ -72,17 +72,15 @@ std::optional<std::size_t> PartitionTable::select_gateway(Time now) const {
     const GatewayState& gateway = gateways_[index];
     return std::pair(std::max(gateway.avoided_until, now), gateway.connection_count);
   };
-  std::optional<std::size_t> best_index;
-  for (std::size_t offset = 0; offset < gateways_.size(); ++offset) {
+  std::size_t best_index = first_gateway_index_ % gateways_.size();
+  for (std::size_t offset = 1; offset < gateways_.size(); ++offset) {
     const std::size_t index = (first_gateway_index_ + offset) % gateways_.size();
-    const GatewayState& gateway = gateways_[index];
-    const bool is_full = gateway.has_refused && now < gateway.avoided_until;
-    if ((!is_full || connection_count_ == 0) &&
-        (!best_index || get_cost(index) < get_cost(*best_index))) {
-      best_index = index;
-    }
+    best_index = get_cost(index) < get_cost(best_index) ? index : best_index;
   }
-  return best_index;
+  // The job waits for a full gateway rather than retrying one that has failed.
+  const GatewayState& gateway = gateways_[best_index];
+  const bool is_full = gateway.has_refused && now < gateway.avoided_until;
+  return is_full && connection_count_ > 0 ? std::nullopt : std::optional(best_index);
 }
 
 void PartitionTable::record_fraction(std::int64_t partition_index, double completed_fraction) {

@@ -131,6 +131,21 @@ TEST(PartitionTableTest, LossOfAGatewayCostsLittle) {
   EXPECT_LT(deliver_result({.failure_fraction = 0.7}).seconds, 1.15 * kLimitSeconds);
 }
 
+TEST(PartitionTableTest, WaitsForAFullGatewayInsteadOfRetryingAFailedOne) {
+  const Cursor cursor{.partitions = PartitionLayout{.time_tile_count = 1, .tile_edges = {0, 1, 2}}};
+  PartitionTable table(cursor, /*result_bytes=*/2, /*connection_count=*/2, /*gateway_count=*/2, 0);
+  const PartitionTable::Time now{std::chrono::seconds(1)};
+  ASSERT_EQ(table.start_connection(now).value().gateway_index, 0);
+  ASSERT_EQ(table.start_connection(now).value().gateway_index, 1);
+  table.end_connection(1, Ending::failed, now);
+  ASSERT_EQ(table.start_connection(now).value().gateway_index, 0);
+
+  table.end_connection(1, Ending::refused, now);
+
+  EXPECT_FALSE(table.start_connection(now));
+  EXPECT_EQ(table.start_connection(now + std::chrono::seconds(3)).value().gateway_index, 0);
+}
+
 TEST(PartitionTableTest, UsesTheSlotsThatGatewaysHave) {
   const Delivery delivery = deliver_result({.slots_per_gateway = 1});
 
