@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import nearcut
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster, wait_until
@@ -169,6 +170,18 @@ def test_rewrite_keeps_all_values_through_a_stop_and_killed_nodes(cluster):
         assert list_format_versions(cluster, name) == {3}
     cluster.kill_node(cluster.get_nodes("storage")[2])
     assert_values_are_equal()
+
+
+def test_zarr_python_reads_the_same_values_after_a_rewrite(cluster):
+    uuid = cluster.run_json("dataset", "show", "synthetic")["uuid"]
+    paths = list(cluster.directory.glob(f"data/*/shards/{uuid}/*/*/zarr.json"))
+    expected = [zarr.open_array(path.parent, mode="r")[:] for path in paths]
+
+    cluster.run("dataset", "rewrite", "synthetic", "--wait")
+
+    assert paths
+    for path, values in zip(paths, expected, strict=True):
+        np.testing.assert_array_equal(zarr.open_array(path.parent, mode="r")[:], values)
 
 
 def test_rewrite_waits_for_space_on_a_nearly_full_disk(tmp_path):
