@@ -158,6 +158,7 @@
 - [R6: a replaced host confirmed commits for its id](r6-replaced-host.md)
 - [R7, W10: the smallest nodes could not rewrite float64 segments](r7-small-node-rewrites.md)
 - [R9: a lost node's groups went to a full node and were never restored](r9-repair-to-full-node.md)
+- [Format 3: rewrites filled disks, and small nodes refused corrections](rewrite-space-and-memory.md)
 - [S1: a units text aborted every gateway](s1-nested-reference-time.md)
 - [S10: a query revealed the versions of a restricted dataset](s10-restricted-versions.md)
 - [S12: abandoned requests stayed in the planning queue](s12-abandoned-planning.md)
