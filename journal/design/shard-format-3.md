@@ -101,4 +101,4 @@ Data that ddc321e wrote, 2,352 shards, gave equal values before, during and afte
 In a cold main job on generated data, the disk threads took 6% of the storage nodes' samples, and the copy from the page cache 27%.
 Most of that copy is the first touch of the memory, which direct reads would move into the checksum. They would also need a buffer for a
 task's whole upper layer, 4 to 30 MB, because filters read step by step. The upper layer is one range of the file and the file
-ends on a sector before its parity, so the format allows them.
+ends on a sector before its parity, so the format allows them. [A later prototype](direct-reads.md) gained a tenth.
