@@ -55,6 +55,7 @@ CLIENT_THREAD_COUNT = 128
 # Cells of one answer, and of all answers of a load.
 SINGLE_SAMPLE_COUNT, MAX_SAMPLE_COUNT = 32, 80
 SEGMENT_DAY_COUNT = 64
+PROBE_COUNT = 3
 HARD_DISK_OPERATIONS_PER_SECOND = 200
 LOCAL_HOST_MEMORY_BYTES = 1280 * 2**20
 SUMMED_STATISTICS = (
@@ -117,12 +118,13 @@ class LoadRunner:
         axes = self._client.dataset("sst").describe()["axes"]
         self._day_count, self._resolution = axes["time"]["size"], 180 / axes["lat"]["size"]
         self._users = self._load_users()
-        probe = make_main_job(range(min(SEGMENT_DAY_COUNT, self._day_count)))
-        self._scan_bytes = (
-            run_query(self._client, probe).statistics["read_bytes"]
-            * self._day_count
-            / min(SEGMENT_DAY_COUNT, self._day_count)
-        )
+        self._scan_bytes = self._estimate_scan_bytes()
+
+    def _estimate_scan_bytes(self) -> float:
+        """Extrapolates from the first days. A hedged task reads twice, so the least run counts."""
+        days = range(min(SEGMENT_DAY_COUNT, self._day_count))
+        runs = [run_query(self._client, make_main_job(days)) for _ in range(PROBE_COUNT)]
+        return min(run.statistics["read_bytes"] for run in runs) * self._day_count / len(days)
 
     def _load_users(self) -> list[ClientConfig]:
         """Adds the users once for each cluster."""
