@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <cstdio>
 
-#include "disk/direct_cache.h"
 #include "disk/disk_usage.h"
 #include "memory/block_pool.h"
 
@@ -126,10 +125,6 @@ Result<DiskFile> DiskFile::create(Disk& disk, const std::string& path) {
 
 Status DiskFile::read_at(std::uint64_t offset, MutableByteSpan destination) const {
   NEARCUT_RETURN_IF_ERROR(disk_->check_access(DiskAccess::read));
-  if (is_experiment_enabled(1) &&
-      read_direct(*file_, static_cast<std::int64_t>(offset), destination)) {
-    return {};
-  }
   const CacheAccess cache_access = disk_->get_directory().get_cache_access();
   if (cache_access == CacheAccess::memory_only) {
     return file_->read_at(offset, destination);
@@ -200,7 +195,6 @@ bool DiskFile::is_cached(IndexRange range) const {
   range.end = std::min(range.end, static_cast<std::int64_t>(size_));
   const CacheAccess cache_access = disk_->get_directory().get_cache_access();
   return range.empty() || cache_access == CacheAccess::memory_only ||
-         (is_experiment_enabled(1) && has_direct_range(*file_, range)) ||
          (cache_access == CacheAccess::nonblocking_calls && is_range_cached(*file_, range));
 }
 
@@ -228,8 +222,7 @@ void DiskFile::prefetch_ranges(ByteRanges ranges) const {
 }
 
 void DiskFile::activate_ranges(ByteRanges ranges) const {
-  if (disk_->get_directory().get_cache_access() == CacheAccess::nonblocking_calls &&
-      !is_experiment_enabled(1 | 16)) {
+  if (disk_->get_directory().get_cache_access() == CacheAccess::nonblocking_calls) {
     const auto request = std::make_shared<DiskRequest>();
     request->function = [file = file_, ranges = std::move(ranges)] {
       std::ranges::for_each(ranges, std::bind_front(activate_pages, std::cref(*file)));
@@ -254,15 +247,6 @@ std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) cons
   const bool can_query_cache = directory.get_cache_access() == CacheAccess::nonblocking_calls;
   std::erase_if(ranges, std::mem_fn(&IndexRange::empty));
   coalesce_ranges(ranges);
-  if (is_experiment_enabled(1) && !ranges.empty() && ranges.back().end > 80 * 1024) {
-    std::erase_if(ranges, [&](IndexRange range) { return is_cached(range); });
-    if (ranges.empty()) {
-      return nullptr;
-    }
-    auto request = std::make_shared<DiskRequest>();
-    request->load = {file_, std::move(ranges), kHugePageBytes, false};
-    return request;
-  }
   if (can_query_cache) {
     ranges = list_uncached_ranges(*file_, ranges);
   }

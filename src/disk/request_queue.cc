@@ -5,7 +5,6 @@
 
 #include "base/file.h"
 #include "base/thread.h"
-#include "disk/direct_cache.h"
 
 namespace nearcut {
 namespace {
@@ -26,9 +25,6 @@ std::int64_t run_operation(const DiskOperation& operation) {
     return request.function_bytes;
   }
   IndexRange range = operation.load_range;
-  if (request.load.max_operation_bytes == kHugePageBytes) {
-    return load_direct(request.load.file, range);
-  }
   if (request.load.can_query_cache) {
     range = remove_cached_prefix(*request.load.file, range);
   }

@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <cstring>
 
-#include "disk/direct_cache.h"
-
 namespace nearcut {
 namespace {
 
 /// Larger reads save no system call time.
 constexpr std::uint64_t kMaxSeriesBufferBytes = 128 * kKibibyte;
-const std::int64_t kReadsPerEvictionCheck = is_experiment_enabled(1) ? 256 : 8;
+constexpr std::int64_t kReadsPerEvictionCheck = 8;
 
 }  // namespace
 
@@ -170,19 +168,6 @@ Result<ByteSpan> FrameReader::read_frame(std::int64_t frame_index, std::byte* de
     std::memcpy(destination,
                 &buffer_[series->buffer_offset + (location.offset - series->file_offset)],
                 stored.size());
-    if (is_experiment_enabled(4)) {
-      // The same panel of the next chunk row.
-      const std::int64_t next = frame_index + metadata.panel_count * metadata.grid.get_time_count();
-      if (next < std::ssize(metadata.frames)) {
-        const FrameLocation frame = metadata.frames[next];
-        if (const SeriesBuffer* other = find_series(next); other->has_frame(frame)) {
-          const std::byte* bytes = &buffer_[other->buffer_offset] + (frame.offset - other->file_offset);
-          for (std::size_t index = 0; index < frame.stored_bytes; index += 64) {
-            __builtin_prefetch(bytes + index, 0, 2);
-          }
-        }
-      }
-    }
   } else {
     ++read_count_;
     statistics.read_bytes += stored.size();

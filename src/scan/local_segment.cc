@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "disk/direct_cache.h"
 #include "storage/codec/strip_selection.h"
 #include "storage/segment_store.h"
 #include "storage/shard_chunks.h"
@@ -280,7 +279,7 @@ Status LocalSegment::load_chunks(std::int64_t time_index) {
 }
 
 void LocalSegment::assign_buffers() {
-  if (max_read_ahead_bytes_ == 0 || is_experiment_enabled(1)) {
+  if (max_read_ahead_bytes_ == 0) {
     return;
   }
   Region region = region_;
