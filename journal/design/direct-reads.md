@@ -31,7 +31,7 @@ A 32-core machine with a load of 70 to 110; medians of five queries. "Now" is 89
 
 ## Direct reads
 
-The branch `direct-reads` (f123b9c) holds a prototype. The disk's threads read up to 2 MiB with `O_DIRECT` into a ring buffer of 384 MiB, in the order of the I/O
+Commit c454256 holds a prototype. The disk's threads read up to 2 MiB with `O_DIRECT` into a ring buffer of 384 MiB, in the order of the I/O
 scheduler, and all readers copy their frames from there without system calls or series buffers. It has no memory budget, error handling or rule for which scans use it, so it
 bounds the gain from above. io_uring was not built: all of the prototype's `pread` calls take 2.3% of the samples.
 
