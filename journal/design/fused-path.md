@@ -106,9 +106,7 @@ the fused path and the general one, which shares decoded chunks, both gave 2.2 t
 On real data, the fused path gave 9.2 to 9.6 against 7.2 to 8.1. Each of those jobs keeps `quality_level >= 3` with a probability of a fifth, and jobs with
 different thresholds share no values.
 
-**Open defect:** a masked regrid and a job without a regrid that started together read twice the bytes of one scan, and shared none.
-Two regrids read 1.12 times, and two jobs without one 1.19 times. The cause is unconfirmed. Readers of compressed and of decoded chunks
-may not borrow from each other, or the jobs may read different layers.
+At first, fused and general members [shared no reads](../bugs/fused-and-general-members-read-twice.md).
 
 ## What stands in the way
 

@@ -317,6 +317,9 @@ class WorkRunner {
   auto run_with_source(const Consumer& consume) {
     const Pipeline input_pipeline = get_input_pipeline(plan_, work_, pipeline_);
     if (is_fused_) {
+      if (member_ != nullptr) {
+        member_->set_needs_frames();
+      }
       return run_with_segments(
           std::make_unique<FusedSource>(plan_, get_local_region(plan_, work_),
                                         get_max_source_width(input_pipeline), environment_),

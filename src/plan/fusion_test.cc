@@ -138,6 +138,41 @@ class FusionTest : public testing::Test {
     return outcome;
   }
 
+  /// The sums over the members of a scan, and over the same tasks alone on the general path.
+  struct ScanBytes {
+    ReadStatistics shared;
+    ReadStatistics separate;
+  };
+
+  /// Runs the first task of each plan in one scan, and expects the outcomes that they have alone.
+  ScanBytes run_scan(const std::vector<std::shared_ptr<const QueryPlan>>& plans) {
+    std::deque<ShardEnvironment> members;
+    std::vector<Outcome> outcomes(plans.size());
+    const std::atomic<bool> is_cancelled = false;
+    ShardEnvironment observer;
+    SharedScan scan({[](const auto&) { FAIL(); }, [] { return std::chrono::nanoseconds(); }},
+                    observer);
+    for (std::size_t index = 0; index < plans.size(); ++index) {
+      members.push_back(make_environment(/*is_fused=*/true));
+      scan.add_member({[&, index](ScanMember& member) {
+                         members[index].member = &member;
+                         outcomes[index] =
+                             run_task(*plans[index], make_work(*plans[index], 0), members[index]);
+                       },
+                       &members.back(), &is_cancelled, [] {}});
+    }
+    scan.run_members();
+    ScanBytes bytes;
+    for (std::size_t index = 0; index < plans.size(); ++index) {
+      ShardEnvironment alone = make_environment(/*is_fused=*/false);
+      EXPECT_TRUE(outcomes[index] == run_task(*plans[index], make_work(*plans[index], 0), alone));
+      bytes.shared.read_bytes += members[index].statistics.read_bytes;
+      bytes.shared.decompressed_bytes += members[index].statistics.decompressed_bytes;
+      bytes.separate.read_bytes += alone.statistics.read_bytes;
+    }
+    return bytes;
+  }
+
   std::optional<TestStore> store;
   std::shared_ptr<const Dataset> dataset;
 };
@@ -214,33 +249,73 @@ TEST_F(FusionTest, MembersOfAScanShareReadsAndKeepTheirBits) {
       plan_chain("quality_level >= 4",
                  R"({"name": "regrid", "resolution": 5})" + std::string(kMean)),
       plan_chain("quality_level >= 4", kMean.substr(1), R"("lat": [25, 53], "lon": [-60, 30])")};
-  std::deque<ShardEnvironment> members;
-  std::vector<Outcome> outcomes(plans.size());
-  const std::atomic<bool> is_cancelled = false;
-  ShardEnvironment observer;
-  SharedScan scan({[](const auto&) { FAIL(); }, [] { return std::chrono::nanoseconds(); }},
-                  observer);
-  for (std::size_t index = 0; index < plans.size(); ++index) {
-    members.push_back(make_environment(/*is_fused=*/true));
-    scan.add_member({[&, index](ScanMember& member) {
-                       members[index].member = &member;
-                       outcomes[index] =
-                           run_task(*plans[index], make_work(*plans[index], 0), members[index]);
-                     },
-                     &members.back(), &is_cancelled, [] {}});
-  }
 
-  scan.run_members();
+  const ScanBytes bytes = run_scan(plans);
 
-  std::uint64_t shared_read_bytes = 0;
-  std::uint64_t separate_read_bytes = 0;
-  for (std::size_t index = 0; index < plans.size(); ++index) {
-    ShardEnvironment alone = make_environment(/*is_fused=*/false);
-    EXPECT_TRUE(outcomes[index] == run_task(*plans[index], make_work(*plans[index], 0), alone));
-    shared_read_bytes += members[index].statistics.read_bytes;
-    separate_read_bytes += alone.statistics.read_bytes;
+  EXPECT_LT(bytes.shared.read_bytes, bytes.separate.read_bytes / 2);
+}
+
+TEST_F(FusionTest, MembersWithRandomMasksAndBoxesKeepTheirBits) {
+  constexpr std::array kMasks = {"quality_level >= 4", "quality_level >= 4", "quality_level == 5",
+                                 "quality_level > 1", ""};
+  std::mt19937 random(1);
+  for (const BlockShape chunk_shape : {BlockShape{1, 60, 240}, {1, 25, 100}}) {
+    load_dataset(chunk_shape);
+    for (int iteration = 0; iteration < 20; ++iteration) {
+      std::vector<std::shared_ptr<const QueryPlan>> plans;
+      for (int index = 0; index < 5; ++index) {
+        const int south = 19 + static_cast<int>(random() % 10);
+        const int west = -175 + static_cast<int>(random() % 100);
+        const std::string filters =
+            random() % 2 == 0 ? std::string(kRegrid).append(kMean) : std::string(kMean.substr(1));
+        plans.push_back(plan_chain(kMasks[random() % kMasks.size()], filters,
+                                   fmt::format(R"("lat": [{}, {}], "lon": [{}, {}])", south,
+                                               south + 20, west, west + 10 * (index + 5))));
+      }
+      run_scan(plans);
+    }
   }
-  EXPECT_LT(shared_read_bytes, separate_read_bytes / 2);
+}
+
+TEST_F(FusionTest, FusedAndGeneralMembersReadOnceInEitherOrder) {
+  load_dataset({1, 60, 240});
+  constexpr std::string_view kBox = R"("lat": [20, 45], "lon": [-90, 90])";
+  for (const std::string_view keep : {"quality_level >= 4", "quality_level >= 2", ""}) {
+    SCOPED_TRACE(keep);
+    const auto fused = plan_chain(keep, std::string(kRegrid) + std::string(kMean), kBox);
+    const auto general = plan_chain(keep, kMean.substr(1), kBox);
+    const std::uint64_t expected_bytes = run_scan({general}).shared.read_bytes;
+
+    EXPECT_EQ(run_scan({fused, general}).shared.read_bytes, expected_bytes);
+    EXPECT_EQ(run_scan({general, fused}).shared.read_bytes, expected_bytes);
+  }
+}
+
+TEST_F(FusionTest, GeneralMembersDecodeTheFramesOfAFusedMemberOnce) {
+  load_dataset({1, 60, 240});
+  const auto fused =
+      plan_chain("", std::string(kRegrid) + std::string(kMean), R"("lat": [20, 45])");
+  // Neither box contains the other, so these two share chunks instead of rows.
+  const auto west = plan_chain("", kMean.substr(1), R"("lat": [20, 45], "lon": [-120, 60])");
+  const auto east = plan_chain("", kMean.substr(1), R"("lat": [20, 45], "lon": [-60, 120])");
+
+  EXPECT_EQ(run_scan({fused, west, east}).shared.decompressed_bytes,
+            run_scan({fused}).shared.decompressed_bytes +
+                run_scan({west, east}).shared.decompressed_bytes);
+}
+
+TEST_F(FusionTest, AMemberBorrowsFromALaterOneIfTheFirstHasTooFewLayers) {
+  load_dataset({1, 60, 240});
+  const auto plan_mean = [&](std::string_view keep, int resolution) {
+    return plan_chain(keep,
+                      fmt::format(R"({{"name": "regrid", "resolution": {}}}{})", resolution, kMean),
+                      R"("lat": [24, 42], "lon": [-90, 90])");
+  };
+  const auto upper = plan_mean("quality_level >= 4", 3);
+  const auto both = plan_mean("quality_level >= 2", 3);
+
+  EXPECT_EQ(run_scan({upper, both, plan_mean("quality_level >= 2", 6)}).shared.read_bytes,
+            run_scan({upper, both}).shared.read_bytes);
 }
 
 }  // namespace

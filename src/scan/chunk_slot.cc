@@ -128,14 +128,15 @@ void ChunkSlot::release_frame() {
   }
 }
 
+bool ChunkSlot::can_lend_chunk(const ChunkUse& use) const {
+  return (values_.layout != ValueLayout::bit_planes || use.is_selected) &&
+         (!use.is_visited || is_compressed()) &&
+         (scope_ == ChunkScope::complete || *constraints_ == *use.constraints);
+}
+
 bool ChunkSlot::borrow_chunk(const ChunkSlot& lender, const ChunkUse& use,
                              ReadStatistics& statistics) {
-  if ((lender.values_.layout == ValueLayout::bit_planes && !use.is_selected) ||
-      (use.is_visited && !lender.is_compressed()) ||
-      (lender.scope_ != ChunkScope::complete && *lender.constraints_ != *use.constraints)) {
-    return false;
-  }
-  if (lender.is_compressed() && !(use.is_selected && lender.selection_.words != nullptr)) {
+  if (lender.lends_only_frame(use)) {
     // Nothing calls release_frame() before `lender` changes, so the frame is copied or decoded now.
     ChunkUse owning_use = use;
     owning_use.is_copied_once = false;

@@ -71,8 +71,15 @@ class ChunkSlot {
   /// Drops the cells if load_chunk() has not copied their frame. Their validity stays available.
   void release_frame();
 
-  /// Takes the chunk from `lender`, which must not change before discard_borrowed_chunk(). Returns
-  /// false if its form or scope does not allow `use`.
+  /// Returns true if the form and scope of the chunk allow another reader's `use`.
+  [[nodiscard]] bool can_lend_chunk(const ChunkUse& use) const;
+  /// Returns true if a borrower with `use` would get only the frame, and no decoded cells.
+  [[nodiscard]] bool lends_only_frame(const ChunkUse& use) const {
+    return is_compressed() && !(use.is_selected && selection_.words != nullptr);
+  }
+
+  /// Takes the chunk from `lender`, which must not change before discard_borrowed_chunk(). Requires
+  /// `lender.can_lend_chunk(use)`. Returns false if the frame is malformed.
   [[nodiscard]] bool borrow_chunk(const ChunkSlot& lender, const ChunkUse& use,
                                   ReadStatistics& statistics);
   void discard_borrowed_chunk();

@@ -261,6 +261,31 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return {};
   }
 
+  /// Extends `use` to the cells that other members will borrow.
+  void add_shared_cells(std::size_t variable_index, ChunkUse& use) const {
+    if (const auto cells = member_->find_shared_cells(dataset_, variable_index, use.stored_cells)) {
+      use.needed_cells = extend_bounds(cells, use.needed_cells);
+      use.is_copied_once = false;
+    }
+  }
+
+  /// Returns true if another member had the chunk for `slot`.
+  bool borrow_chunk(ChunkSlot& slot, std::size_t variable_index, ChunkUse use) {
+    const ChunkSlot* lender = member_->find_lender(dataset_, variable_index, use);
+    if (lender == nullptr) {
+      return false;
+    }
+    if (use.is_visited || !lender->lends_only_frame(use)) {
+      return slot.borrow_chunk(*lender, use, statistics_);
+    }
+    // This member decodes the frame for all later ones.
+    add_shared_cells(variable_index, use);
+    const std::chrono::nanoseconds start_time = member_->get_cpu_time();
+    const bool is_borrowed = slot.borrow_chunk(*lender, use, statistics_);
+    member_->record_load(member_->get_cpu_time() - start_time, /*chunk_bytes=*/0);
+    return is_borrowed;
+  }
+
   /// Fills the slots `indices` of a variable in `span`, up to the first that
   /// can be borrowed. Calls `use_slot(index)` for each that it reads, while its frame is still in
   /// the read buffer.
@@ -276,10 +301,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
                  indices.size()};
     ChunkSlot* const first_slot = &get_slots(shard_index, row.first.lat, span)[first_index];
     for (std::int64_t index = 0; index < row.chunk_count && has_partners(); ++index) {
-      const ChunkUse use = describe_use(part, row, index, span_cells, is_visited);
-      const ChunkSlot* lender =
-          member_->borrow_chunk(dataset_, shard.key.variable_index, use.requested_cells);
-      if (lender != nullptr && first_slot[index].borrow_chunk(*lender, use, statistics_)) {
+      if (borrow_chunk(first_slot[index], shard.key.variable_index,
+                       describe_use(part, row, index, span_cells, is_visited))) {
         row.chunk_count = index;
       }
     }
@@ -289,11 +312,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     const auto load_slot = [&](std::int64_t index, const EncodedChunk& chunk) {
       ChunkUse use = describe_use(part, row, index, span_cells, is_visited);
       if (chunk.form == ChunkForm::compressed && has_partners()) {
-        if (const auto shared_cells =
-                member_->find_shared_cells(dataset_, shard.key.variable_index, use.stored_cells)) {
-          use.needed_cells = extend_bounds(shared_cells, use.needed_cells);
-          use.is_copied_once = false;
-        }
+        add_shared_cells(shard.key.variable_index, use);
       }
       Status status = first_slot[index].load_chunk(chunk, use, statistics_).and_then([&] {
         return use_slot(first_index + index);
@@ -409,14 +428,20 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     const std::int64_t chunk_row = span_cells.lat.begin / dataset_.layout.chunk_shape.lat;
     const std::span slots = get_slots(shard_index, chunk_row, span);
     const std::span first_slots = get_slots(0, chunk_row, span);
+    // A member that decodes needs even an implied selection, and would read the frame again for it.
+    const bool is_shared =
+        has_partners() &&
+        member_->find_shared_cells(dataset_, scan_.variable_indices[shard_index], span_cells);
+    const auto is_omitted = [&](std::int64_t index) {
+      return !is_shared && is_selection_implied(shard_index, first_slots[index]);
+    };
     for (std::int64_t index = 0; index < std::ssize(slots); ++index) {
-      if (is_selection_implied(shard_index, first_slots[index]) ||
+      if (is_omitted(index) ||
           slots[index].has_cells(get_chunk_cells(span_cells, span.chunks.begin + index))) {
         continue;
       }
       std::int64_t end_index = index + 1;
-      while (end_index < std::ssize(slots) &&
-             !is_selection_implied(shard_index, first_slots[end_index])) {
+      while (end_index < std::ssize(slots) && !is_omitted(end_index)) {
         ++end_index;
       }
       NEARCUT_RETURN_IF_ERROR(fill_slots(shard_index, span_cells, span, {index, end_index},

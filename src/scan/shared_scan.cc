@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/thread.h"
+#include "scan/chunk_slot.h"
 #include "scan/shared_prefix.h"
 
 namespace nearcut {
@@ -34,8 +35,9 @@ void SharedScan::run_members() {
   while (!members_.empty()) {
     // Ties go to the first member, so the same memory receives the chunks of each position.
     const auto next = std::ranges::min_element(members_, [](const auto& left, const auto& right) {
-      return std::tuple(right->is_cancelled(), left->position_, right->priority_) <
-             std::tuple(left->is_cancelled(), right->position_, left->priority_);
+      return std::tuple(right->is_cancelled(), left->position_, right->needs_frames_,
+                        right->priority_) < std::tuple(left->is_cancelled(), right->position_,
+                                                       left->needs_frames_, left->priority_);
     });
     ScanMember& member = **next;
     member.resume_work(options_.read_cpu_clock);
@@ -141,33 +143,38 @@ void ScanMember::record_load(std::chrono::nanoseconds cpu_time, std::uint64_t ch
 }
 
 template <typename Visitor>
-void ScanMember::visit_other_holders(const Visitor& visit) const {
+void ScanMember::visit_other_holders(bool is_decoding_required, const Visitor& visit) const {
   if (is_detached()) {
     return;
   }
   for (const auto& member : scan_->members_) {
     // This member's own readers may overwrite their chunks before it is suspended.
-    if (member.get() != this && std::ranges::any_of(member->holders_, visit)) {
+    if (member.get() != this && !(is_decoding_required && member->needs_frames_) &&
+        std::ranges::any_of(member->holders_, visit)) {
       return;
     }
   }
 }
 
-const ChunkSlot* ScanMember::borrow_chunk(const Dataset& dataset, std::size_t variable_index,
-                                          const Region& cells) const {
-  const ChunkSlot* slot = nullptr;
-  visit_other_holders([&](const ChunkHolder* holder) {
-    slot = holder->find_chunk(dataset, variable_index, cells);
-    return slot != nullptr;
+const ChunkSlot* ScanMember::find_lender(const Dataset& dataset, std::size_t variable_index,
+                                         const ChunkUse& use) const {
+  const ChunkSlot* lender = nullptr;
+  visit_other_holders(/*is_decoding_required=*/false, [&](const ChunkHolder* holder) {
+    const ChunkSlot* slot = holder->find_chunk(dataset, variable_index, use.requested_cells);
+    if (slot == nullptr || !slot->can_lend_chunk(use)) {
+      return false;
+    }
+    lender = slot;
+    return use.is_visited || !slot->lends_only_frame(use);
   });
-  return slot;
+  return lender;
 }
 
 std::optional<Region> ScanMember::find_shared_cells(const Dataset& dataset,
                                                     std::size_t variable_index,
                                                     const Region& cells) const {
   std::optional<Region> shared_cells;
-  visit_other_holders([&](const ChunkHolder* holder) {
+  visit_other_holders(/*is_decoding_required=*/true, [&](const ChunkHolder* holder) {
     if (const auto needed_cells = holder->find_needed_cells(dataset, variable_index, cells)) {
       shared_cells = extend_bounds(shared_cells, *needed_cells);
     }

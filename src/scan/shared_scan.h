@@ -26,6 +26,7 @@ struct ScanPosition {
 };
 
 class ChunkSlot;
+struct ChunkUse;
 
 /// A reader of a ScanMember.
 class ChunkHolder {
@@ -120,6 +121,9 @@ class ScanMember final : private BlockingObserver {
   void transfer_cpu_time(std::chrono::nanoseconds cpu_time, ScanMember& beneficiary);
   /// Of the members at one position, the one with the highest priority runs first.
   void set_priority(Priority priority) { priority_ = priority; }
+  /// Declares that this member calls RegionReader::visit_chunks(), for which it can borrow only
+  /// frames. It then runs before the members that decode, which can borrow both forms.
+  void set_needs_frames() { needs_frames_ = true; }
 
   /// The streams of `prefix`, which may be null, are closed before this member is detached.
   void set_open_prefix(SharedPrefix* prefix) { open_prefix_ = prefix; }
@@ -145,12 +149,13 @@ class ScanMember final : private BlockingObserver {
   /// Notes that this member spent `cpu_time` to read and decompress `chunk_bytes` for all members.
   void record_load(std::chrono::nanoseconds cpu_time, std::uint64_t chunk_bytes);
 
-  /// Returns ChunkHolder::find_chunk() of another member, or nullptr. The bytes are valid until
-  /// ChunkHolder::discard_borrowed_chunks().
-  [[nodiscard]] const ChunkSlot* borrow_chunk(const Dataset& dataset, std::size_t variable_index,
-                                              const Region& cells) const;
+  /// Returns a slot of another member that allows `use`, or nullptr. Prefers one that also saves
+  /// the decoding. The bytes are valid until ChunkHolder::discard_borrowed_chunks().
+  [[nodiscard]] const ChunkSlot* find_lender(const Dataset& dataset, std::size_t variable_index,
+                                             const ChunkUse& use) const;
 
-  /// Returns the bounding region of ChunkHolder::find_needed_cells() of the other members.
+  /// Returns the bounding region of ChunkHolder::find_needed_cells() of the other members that
+  /// decode their chunks.
   [[nodiscard]] std::optional<Region> find_shared_cells(const Dataset& dataset,
                                                         std::size_t variable_index,
                                                         const Region& cells) const;
@@ -161,7 +166,7 @@ class ScanMember final : private BlockingObserver {
 
   /// Calls `visit` for the holders of the other members until it returns true.
   template <typename Visitor>
-  void visit_other_holders(const Visitor& visit) const;
+  void visit_other_holders(bool is_decoding_required, const Visitor& visit) const;
 
   void begin_blocking(WaitCause cause) override;
   void end_blocking() override;
@@ -180,6 +185,7 @@ class ScanMember final : private BlockingObserver {
   SharedPrefix* open_prefix_ = nullptr;
   ScanPosition position_;
   Priority priority_;
+  bool needs_frames_ = false;
   std::uint64_t chunk_bytes_ = 0;
   std::uint64_t selected_bytes_ = 0;
   std::uint64_t skipped_bytes_ = 0;
