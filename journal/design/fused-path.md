@@ -16,7 +16,7 @@ The fused path has none of these restrictions, and **misses every speed target**
 | Cached with AVX2 | Real 1.6 to 2.1, generated 1.1 to 1.2 | | The same |
 | `quality_level >= 3`, generated | **0.65** | | The same |
 | `shapes`, geometric mean of 32 queries | 1.0; **9 below 0.9, the worst 0.65** | 2; none below 0.9 | Idle 32-core machine, new seeds, commit b34325c |
-| `peers`, against Numba and Dask, not against 0.2.0 | 2.3 and 27, as in 0.2.0 | 4.5 and 60 | The same, one run on 8 cores |
+| `peers`, against Numba and Dask, not against 0.2.0 | 2.3 and 27, as in 0.2.0 | 4.5 and 60 | The same, one run on 8 cores; [profile](#why-peers-gained-so-little) |
 
 `quality_level >= 3` reads two layers and the quality variable. Decoding takes 13 instead of 6.5 microseconds per chunk, and reading
 and copying 13 instead of 5.5. Most slow queries of `shapes` mask by bit flags, which reads both layers on the general path.
@@ -125,3 +125,55 @@ Percent of the storage nodes' time for cold monthly means at a ratio of 4:
 The first four rows of generated data alone take as long as the target of three times allows for everything. The prototype itself, on
 this machine and format 2, had only 2.05 times the rate of 0.2.0. On real data no function exceeds 13%. Two of the three copies could go if the reader
 delivered frames from its read-ahead buffer.
+
+## Why `peers` gained so little
+
+Its dataset has layers and its query takes the fused path: it reads 420 instead of 724 MB, and `decode` and `mask` do no work.
+**The layers gain 1.4, but the fused path only makes up for the integer regrid that it replaced.** The grid of `peers`, from 0.1 to
+0.5 degrees on float64 axes, is one that 0.2.0 summed in integers. The regrid took 7.4 microseconds per chunk then, and takes 9.3 now,
+with the last step of decoding. Two gains of 1.4 could not have multiplied anyway, because both remove the same pass of the mask.
+
+All figures here are for 192 days of its dataset with seed 1, from the page cache, on 8 cores of a Zen 4 machine at a load of 20 to 90.
+The commit is d1f1043. These are the storage nodes' CPU seconds, as medians of five runs in each of three alternated series:
+
+| Query | 0.2.0 | Now | Gain |
+|---|---|---|---|
+| That of `peers` | 1.15, 1.07, 1.11 | 0.86, 0.86, 0.88 | 1.28; 1.19 to 1.33 in four other series |
+| The same on a dataset without layers | The same | 1.20, 1.14, 1.23 | **0.93** |
+| `quality_level >= 3`, one series | 1.16 | 1.44 | 0.81 |
+| No mask, one series | 0.90 | 1.27 | **0.71** |
+| No mask and no regrid, 60 S to 60 N, one series | 1.06 | 1.27 | 0.84 |
+
+The elapsed time gained 1.0 to 1.26 in those seven series, which a single run against Numba may not resolve. The
+storage nodes use 93% of all CPU time, the 54 tasks need no hedge, and in two profiles the last node finished 0.003 and 0.02 s after the median one.
+A query of one day takes 34 ms as before, half of it outside the job. The share of idle cores was not measured, because others used them too.
+
+| Part | 0.2.0, percent of 26.7 microseconds per chunk | Now, of 20.8 | What would remove it |
+|---|---|---|---|
+| Sums of columns | 25 | 28.5 | Integers along longitude first, chosen from the dataset's whole axis. That changes bits. Estimated at 20 points with the next row. |
+| Sums along longitude, and division | 2.6 | **16** | The same. With equal bits, only for aligned ratios of 4: the permutation that widens a strip's cells can order them by tap, so this sum needs no shuffle and no stored column. Not built. |
+| Bitmaps and decoding | 19.5 | 13.7 | Another codec. Unpacking is 5 of it. |
+| Mask | 7.7 | 0 | |
+| Time mean | 3.7 | 4.4 | Nothing known |
+| Copy from the page cache | 9.4 | 6.9 | Fewer stored bytes. `mmap` only moved these cache misses in the prototype. |
+| `memmove` | 1.2 | 4.8 | 70% of it leaves the read-ahead buffer, and 23% enters the slot. `EncodedChunk` would have to hold one span per frame. The cache misses of the first would then move to the checksum. |
+| Checksums | 2.8 | 2.2 | |
+| The rest of the Linux kernel | 11.5 | 7.9 | Larger reads, which need more memory |
+| Clocks | 2.2 | 1.1 | Timing only a sample of the buffers |
+| Bookkeeping, partials and messages | 14.4 | 14.5 | No function of it exceeds 1% now. |
+
+The target needs about half the time of 0.2.0, which is 13 microseconds. The first five rows alone take that long, so it is **out of reach with this arithmetic.**
+
+These attempts were compared by their shares of alternated profiles, and none was kept:
+
+| Attempt | Gain, in percent of the nodes' time |
+|---|---|
+| Inner loops of the decoder out of line, because GCC keeps their counters in memory within the flattened function | 0.7 with one layer, and about 1 with two. The spills vanished, but the time stayed at the vector instructions. |
+| The division in a second loop, at a ratio of 5 | None |
+| Prefetching the next series' frame from the read-ahead buffer; its own frame; the third next | 0.8; a loss; none |
+| Segments of 200 x 1800 instead of 600 x 600 cells, to divide the costs per row by three | None |
+| No subtraction in the conversion to float64, with wrong results, as a bound for any cheaper conversion | 3 |
+
+With two layers, joining them takes 13% of the query without a mask, over half of that in two expansions and additions per row. On the general
+path, with the masks of `shapes` that test bit flags, packed data gains 0.81 to 0.83 and float32 1.1 to 1.2; with `quality_level >= 4`, both gain 1.6.
+The loss is spread over decoding, the copy from the read-ahead buffer, and the bookkeeping of six frames per chunk instead of one.
