@@ -120,3 +120,25 @@ batch's profile. Not tried: letting members of equal width read one band of rows
 (5% of the profile), and a fiber switch without a system call (2%).
 
 With both changes and the other cores idle, commit 4566a44 gave 0.19, 1.70 (1.56 to 1.77) and 28.4 GB/s.
+
+## Members on the fused path
+
+Sixteen main jobs with random boxes of 100 to 170 by 200 to 340 degrees, and targets of 0.5, 1 or 2 degrees, ran at once on 128 cached, generated days.
+Figures are from two storage nodes of two threads on a busy machine, in four alternated runs, the last under `perf`. Answers were not verified.
+
+| Masks | Commit | GB per CPU second | GB read | GB decompressed |
+|---|---|---|---|---|
+| All `quality_level >= 4` | ddc321e | 9.8 to 10.6 | 0.56 to 0.59 | 2.7 to 2.9 |
+| | 7d352d2 | 10.1 to 10.8 | 0.35 to 0.38 | 5.4 to 5.6 |
+| 4 of them `quality_level >= 3` | ddc321e | 8.1 to 8.8 | 0.57 to 0.59 | 3.6 to 3.8 |
+| | Before 7d352d2 | 5.2 to 5.6 | 1.31 to 1.41 | 10.1 to 10.7 |
+| | 7d352d2 | **5.3 to 5.9** | 0.88 to 0.92 | 10.3 to 10.9 |
+
+With equal masks, decoding in each member loses nothing against 0.2.0. **With mixed masks the rate is 0.68 of it.**
+`StripBand::add_chunk`, which unpacks a band, then takes 24% of the time, or 1.0 of 4.2 CPU seconds, against 0.3 with equal masks.
+`select_levels` and copies add 0.6. In 0.2.0, decoding and selection took 0.3 s for all members together.
+
+The first guess was that members with `>= 4` lose by borrowing frames of both layers. When they refused those and read the upper
+layer themselves, the rate was 5.8 to 6.0 against 5.0 to 5.9 in the same runs, and they read up to 8% more. That was not kept.
+So the cost probably lies in the members with `>= 3`, each of which decodes two layers and the quality.
+They would have to share an unpacked band, which is not built.
