@@ -2,9 +2,11 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import resource
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import psutil
 import pytest
@@ -12,6 +14,7 @@ import xarray as xr
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 import nearcut
+from harness.cluster import wait_until
 from harness.stream_proxy import start_stream_proxy
 from nearcut import chunk_files, partition_streams
 from nearcut.netcdf_writer import NetcdfWriter
@@ -155,3 +158,34 @@ def test_write_error_leaves_no_file_and_no_process(
         client.dataset(wide_dataset).select().to_zarr(tmp_path / "result.zarr", connections=4)
 
     assert not list(tmp_path.iterdir()) and not list_receiver_processes()
+
+
+def test_receiver_processes_wait_for_the_locks_of_their_parent(
+    client, wide_dataset, parent_buffers, tmp_path, monkeypatch
+):
+    write_buffers = chunk_files.ChunkFiles.write_buffers
+
+    def has_waiting_process(descriptor):
+        lines = Path("/proc/locks").read_text().splitlines()
+        return any("->" in line and f":{os.fstat(descriptor).st_ino} " in line for line in lines)
+
+    def write_after_unlock(files, buffers):
+        fcntl.lockf(files.lock_descriptor, fcntl.LOCK_EX)
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(write_buffers, files, buffers)
+            try:
+                wait_until(
+                    lambda: future.done() or has_waiting_process(files.lock_descriptor),
+                    "a process waits for a chunk's lock",
+                )
+                assert not future.done()
+            finally:
+                fcntl.lockf(files.lock_descriptor, fcntl.LOCK_UN)
+            future.result()
+
+    monkeypatch.setattr(chunk_files.ChunkFiles, "write_buffers", write_after_unlock)
+    query = client.dataset(wide_dataset).select()
+
+    query.to_netcdf(tmp_path / "result.nc", connections=2)
+
+    assert_output_equals(tmp_path / "result.nc", query)
