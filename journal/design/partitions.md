@@ -94,17 +94,17 @@ the output's file system may lack locks. From a process's first failed write, it
 | Eight threads | 1.62 to 1.90 | 1.14 to 1.93 | 2.6 to 10.2; 22,000 to 46,000 |
 | **The processes write** | 1.39 to 1.50 | 0.84 to 1.11 | 0.3 to 0.4; 270 to 1,200 |
 
-**The target of 0.8 is not shown.** `./run bench output-files` (3.3 GB, equal checksums) ran twice at a load of 70 to 120, where the command line's own rate varied up to fourfold.
+**The target of 0.8 is not shown.** `./run bench output-files` (3.3 GB, equal checksums) ran three times at a load of 70 to 120, where the command line's own rate varied up to fivefold.
 On an idle machine, the new package's three runs exceeded a timeout of 100 s and printed nothing. Those of ddc321e's package, without the compressed outputs, took 65 to 76 s, mostly for generation and verification.
 
 | Output | Python over the command line, under load | Idle, GB/s: command line; Python of ddc321e |
 |---|---|---|
-| NetCDF on tmpfs | 1.00, **0.65** | 1.67 to 1.76; 1.03 to 1.20 |
-| Zarr on tmpfs | **0.59**, 1.83 | 4.69 to 4.83; 1.04 to 1.11 |
-| NetCDF on a disk | 1.13, **0.62** | 2.16 to 2.34; 1.36 to 1.42 |
-| Zarr on a disk | 1.12, 1.68 | 2.02 to 2.11; 0.93 to 0.96 |
-| Compressed NetCDF on tmpfs | 1.60, 0.80 | Not run |
-| Compressed NetCDF on a disk | **0.48, 0.67** | Not run |
+| NetCDF on tmpfs | 1.00, **0.65, 0.59** | 1.67 to 1.76; 1.03 to 1.20 |
+| Zarr on tmpfs | **0.59**, 1.83, 1.38 | 4.69 to 4.83; 1.04 to 1.11 |
+| NetCDF on a disk | 1.13, **0.62**, 1.00 | 2.16 to 2.34; 1.36 to 1.42 |
+| Zarr on a disk | 1.12, 1.68, 0.99 | 2.02 to 2.11; 0.93 to 0.96 |
+| Compressed NetCDF on tmpfs | 1.60, 0.80, 1.05 | Not run |
+| Compressed NetCDF on a disk | **0.48, 0.67**, 1.16 | Not run |
 
 The command line writes this Zarr store in 0.7 s, whereas Python first starts its processes, and keeps four for at least a second. Compression starts only after the transfer.
 Allocating NetCDF chunks with strided writes saved only 0.02 s of 0.06, and was not kept.
