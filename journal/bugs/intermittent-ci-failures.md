@@ -1,4 +1,4 @@
-# Three tests that failed now and then
+# Tests that failed now and then
 
 Each was repeated on a 32-core machine at a load average of 50 to 80.
 
@@ -10,3 +10,14 @@ Each was repeated on a 32-core machine at a load average of 50 to 80.
 
 The third failure was not reproduced in the order of CI. That a stall of an earlier test's connection left the rate there
 is an inference. Demanding three consecutive samples was rejected: a result of 1.3 MB at 5 MB/s gives only two.
+
+## Two more, at a load average of 100
+
+Each failed once in a run of the whole suite, and neither was reproduced, so **both causes are inferred.**
+
+| Test | Failure | Repetitions | Probable cause | Change |
+|---|---|---|---|---|
+| `test_d12_new_witnesses_...` | The set-up's poll of `/v1/replication` got an error | 0 of 30 | The route answers `unavailable` if etcd takes over 1 s, as in 0.2.0. | The poll continues, within the same timeout. |
+| `test_list_covers_all_partitions` | The list lacked one of 16 segments, after 3 s | 0 of 64 | The test deleted the shards while its abandoned first query could still run. A read between the deletions of two replicas repairs the first. | It deletes them before any query, and checks the partitions on an equal dataset. |
+
+The first guess for the second test, a deleted file that a node still had open, was wrong: the cache of open shards compares inodes.

@@ -28,7 +28,12 @@ constexpr std::size_t kFullFilterBytes = 26 * kMebibyte;
 /// Lets a gateway of the default size parse and describe a query of the maximum size. The pools
 /// `work` and `combine` provide it in equal parts.
 constexpr std::size_t kMaxExtraRequestBytes = 32 * kMebibyte;
+#ifdef __SANITIZE_THREAD__
+/// The sanitizer keeps its state of a thread on that thread's stack.
+constexpr std::size_t kThreadStackBytes = 4 * kMebibyte;
+#else
 constexpr std::size_t kThreadStackBytes = kMebibyte;
+#endif
 /// A smaller budget has no slack for the unused half of the program's 30 MB.
 constexpr std::uint64_t kMinPreloadingMemoryBytes = kGibibyte;
 

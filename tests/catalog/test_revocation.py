@@ -101,7 +101,8 @@ def test_d12_new_witnesses_acknowledge_no_revocation_while_the_former_ones_lack_
     client, other_gateway = add_user(own_cluster, "alice")[0], list_gateway_clients(own_cluster)[1]
 
     def count_storage_nodes():
-        return len(other_gateway.request_json("GET", "/v1/replication")["nodes"])
+        """The route answers `unavailable` when etcd is late."""
+        return len(other_gateway.request_json("GET", "/v1/replication").get("nodes", []))
 
     with contextlib.ExitStack() as cleanup:
         with isolate_nodes(
