@@ -6,8 +6,11 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 ## Design
 
 - [Admission without a central process](design/admission.md)
+- [The bound plan and its normal form](design/bound-plan.md)
 - [The cached catalog](design/catalog-cache.md)
 - [One lease for the freshness of the whole catalog](design/catalog-freshness.md)
+- [100,000 records in a node of 512 MiB](design/catalog-memory.md)
+- [Eight relays talk to etcd](design/catalog-relays.md)
 - [Detecting a foreign or older catalog](design/catalog-rollback.md)
 - [Chunk codec](design/chunk-codec.md)
 - [Sharing links between users](design/client-link.md)
@@ -15,22 +18,30 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Start-up of a command](design/command-start.md)
 - [Metadata that contradicts the data](design/contradictory-metadata.md)
 - [Cooperative scans](design/cooperative-scans.md)
+- [The coordinator's thread](design/coordinator-threads.md)
 - [Corrections, and versions that stay readable](design/corrections.md)
 - [CPU permits and thread priorities](design/cpu-permits.md)
+- [Detached jobs: a design that is not built yet](design/detached-jobs.md)
 - [Differential fuzzing after the fixes](design/differential-fuzzing.md)
+- [The path from the disk after format 3](design/direct-reads.md)
 - [One owner per disk](design/disk-owner.md)
 - [Dispatch and hedging](design/dispatch.md)
 - [When an etcd member may vote](design/etcd-start-guard.md)
 - [Exact percentiles in bounded memory](design/exact-percentiles.md)
 - [One implementation of fair sharing](design/fair-sharing.md)
+- [False suspicion, and tasks for empty replicas](design/false-suspicion.md)
 - [The independent check of the promises](design/fault-tests.md)
 - [Filter kernels](design/filter-kernels.md)
+- [The fused path, and one arithmetic for the regrid](design/fused-path.md)
 - [Garbage collection deletes only what a record has ended](design/garbage-collection.md)
 - [Hedging remote reads](design/hedged-reads.md)
+- [Hot regions](design/hot-regions.md)
 - [Committing a version](design/ingest-commit.md)
 - [Ingest: from daily files to time-deep segments](design/ingest.md)
 - [Integer sums along longitude](design/integer-regrid.md)
 - [Chunk order and the I/O scheduler](design/io-scheduler.md)
+- [The order of jobs on a large cluster](design/job-order.md)
+- [Job profiles](design/job-profile.md)
 - [Large results](design/large-results.md)
 - [The memory bound of a query](design/memory-bound.md)
 - [Message batching](design/message-batching.md)
@@ -39,11 +50,14 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Layout of output files](design/output-layout.md)
 - [Tasks are defined in output space](design/output-space-tasks.md)
 - [Packed groups, and the stored bitmaps in the filters](design/packed-groups.md)
+- [Partitions](design/partitions.md)
+- [One task for all periods of a run](design/period-tasks.md)
 - [Placement groups and repair](design/placement-groups.md)
 - [Adaptive placement](design/placement.md)
 - [Plans within the memory budget](design/plan-memory.md)
 - [Intended values in queries](design/query-semantics.md)
 - [Recovery of running queries](design/recovery.md)
+- [A canonical order of sums](design/reduction-order.md)
 - [Registered filters](design/registered-filters.md)
 - [The syncs of a repair](design/repair-syncs.md)
 - [Memory of HTTP requests and responses](design/request-memory.md)
@@ -52,9 +66,11 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Revocation without a dependency on etcd](design/revocation.md)
 - [Prefetching queued scans](design/scan-prefetch.md)
 - [Shard files and their reads](design/segment-reads.md)
+- [Shard format 3](design/shard-format-3.md)
 - [Sharing filters between the members of a scan](design/shared-prefixes.md)
 - [Shared scans](design/shared-scans.md)
 - [Small queries on 32 cores](design/small-query-latency.md)
+- [The source profile](design/source-profile.md)
 - [The strip codec and the reader of format 2](design/strip-codec.md)
 - [Synthetic data](design/synthetic-data.md)
 - [Slow and silent nodes](design/tail-latency.md)
@@ -81,6 +97,7 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Large clusters with release 0.1.0](measurements/release-0.1.0-scale-runs.md)
 - [The independent check of corrections, format 2 and disk faults](measurements/round-2-check.md)
 - [Sanitizers and fuzzers](measurements/sanitizers.md)
+- [The brief's loads, scaled down to one machine](measurements/scaled-down-loads.md)
 - [Scaling to 600 nodes](measurements/scaling.md)
 - [Figures after the second round of speed work](measurements/second-round-figures.md)
 - [Large runs of the cluster simulation](measurements/simulation-runs.md)

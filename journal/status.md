@@ -10,8 +10,8 @@ linked entries have the methods. A target that is met only locally or in simulat
 | The layout matches `docs/architecture.md`; version 0.3.0; journal index | Met | |
 | No test imports another | Met | ruff enforces it |
 | Three intermittent tests | Met; one cause is inferred | [Entry](bugs/intermittent-ci-failures.md) |
-| `./run check` in 3 minutes | CHECK | |
-| `.ci/run` under 25 minutes without caches; three consecutive passes | CIRUNS | |
+| `./run check` in 3 minutes | Not timed | |
+| `.ci/run` under 25 minutes without caches; three consecutive passes | Not shown: a run beside other work took 15 to 22 minutes | |
 | Record fields for pools and jobs, the `cache` pool, a service class for `is_small` | Not reached | Left to their first users |
 | Measure prefix sharing again | Not reached | It needs the partial store |
 
@@ -24,14 +24,14 @@ linked entries have the methods. A target that is met only locally or in simulat
 | The brief's query in 68 s, also with faults at 70% | Not reached | Locally, at a quarter of the rates, [partitions](design/partitions.md) take 1.13 (C++) and 1.22 (Python) times the link's limit. |
 | Monthly over whole-period means, 1.1 | Met locally: 1.05 | Four nodes do not load a coordinator |
 | No coordinator thread above half a core | Not reached | [Calculated](design/coordinator-threads.md): 0.37 |
-| Monthly means on hard disks, 1.15 times the limit | Met locally on generated data: 1.01 to 1.06. **Missed** on real data: 1.24 to 1.56. | [Layers of 2.2 MB meet the limit on requests](design/direct-reads.md) |
-| 40 uneven jobs, 1.25 times the limit | Met locally: 1.22, without a limit on requests | [Job order](design/job-order.md) |
-| Their median job at 33% | **Missed:** 43 to 49% in simulation, 54 to 58% locally | A short job's scans also read for longer ones; its limit is 28 to 33%. |
+| Monthly means on hard disks, 1.15 times the limit | Met locally on generated data: 1.01 to 1.11. **Missed** on real data: 1.24 to 1.56. | [Layers of 2.2 MB meet the limit on requests](design/direct-reads.md) |
+| 40 uneven jobs, 1.25 times the limit | Met on 32 local nodes without a limit on requests: 1.22. **Missed** on 8 with it: 1.25 to 1.32. | [Job order](design/job-order.md), [the local run](measurements/scaled-down-loads.md) |
+| Their median job at 33% | **Missed:** 43 to 49% in simulation, 54 to 58% on 32 local nodes, and 65 to 85% on 8 | A short job's scans also read for longer ones; its limit is 28 to 33%. |
 | Their tail of 3%; no job over twice its equal share | Met in simulation | The tail of 0.2.0 was not reproduced. |
 | No reconnection without a fault | Not reached | [The 172 were not reproduced](design/false-suspicion.md). One run on nodes of 96 MiB had 56, whose causes were not recorded. |
 | A scan during a repair, 1.3 | Met locally: 1.3 | |
 | 40 jobs on one tile, 1.5 | **Missed;** the overflow was built and removed | [Sending the input costs as much as running the job](design/hot-regions.md) |
-| Python's files at 0.8 of the command line | PYTHON | [Partitions](design/partitions.md) |
+| Python's files at 0.8 of the command line | Not shown: 0.5 to 1.8 under load | [Partitions](design/partitions.md) |
 | Fault tests and simulations of partitions; clients of 0.2.0 | Met | |
 
 ## 34: The meaning of sources
@@ -74,11 +74,12 @@ reached. A regridded cell's bits can still differ for a box across the longitude
 | Parity; `dataset rewrite`; ingest no slower | Met, except that `generate` and a single day of 16 variables take 1.1 times as long | |
 | GB per CPU second: 4 times (real), 3 (generated) | **Missed:** 2.1 to 2.5, and 1.6 to 1.7 | [Without any kernel time, 3.2 and 2.1](design/direct-reads.md); [profile](design/fused-path.md) |
 | `shapes`: 2 times, none below 0.9 | **Missed:** 1.0; nine of 32 below 0.9, the worst 0.65 | Masks that need both layers decode 2.3 times as slowly |
-| 4.5 times Numba, 60 times Dask | **Missed:** 2.3 and 27, as 0.2.0 | PEERS |
+| 4.5 times Numba, 60 times Dask | **Missed:** 2.3 and 27, as 0.2.0 | [The fused path only makes up for the integer regrid that it replaced](design/fused-path.md#why-peers-gained-so-little) |
 | Storage 1.05; queries without a mask 1.1 | **Missed:** 1.06 to 1.17, and 1.41 for one real day of small shards; 1.1 to 1.4 | Parity takes at least 8 KiB per shard |
 | No page cache churn | Not done | Direct reads save a tenth of the CPU time |
 | The mean of 20 TB in 15 s | Not reached | |
 
+**Slower than 0.2.0:** queries that read both layers of packed data run at 0.65 to 0.84 of its rate, and 16 overlapping jobs of which four do so at 0.68.
 Ten of 240 sampled queries that 0.2.0 ran on nodes of 64 or 128 MiB are now refused for memory.
 
 ## 38: Detached jobs
@@ -97,4 +98,5 @@ Not reached, except that filters have one descriptor each (41), shards have pari
 
 Independent testers (models) tried format 3, results under faults, the catalog's relays and the source profile, and reviewed the changed
 tests. They found three kinds of wrong value in appends and eight other bugs, which are fixed. One test is weaker than before: the bound on an
-append's written bytes excludes parity and padding. Sanitizers, 100,000 seeds and the full-size run are not reached.
+append's written bytes excludes parity and padding. Whole sanitizer runs, 100,000 seeds and the full-size run are not reached.
+Six test files under ThreadSanitizer showed no race, but 14 of their 72 tests failed after its stacks overflowed; they are larger now, and that run was not repeated.

@@ -1,6 +1,5 @@
 # Bug entries
 
-- [](README.md)
 - [A1: a detailed polygon across the antimeridian selected its outside](a1-polygon-across-antimeridian.md)
 - [A10: two monthly datasets could not be compared for one month](a10-single-month.md)
 - [A11: 4-day composites had a duration of one day](a11-composite-durations.md)
@@ -58,6 +57,7 @@
 - [E6: sign extension set flags](e6-widened-flags.md)
 - [E7: a variance depended on the position of an infinity](e7-variance-with-infinity.md)
 - [E8: `//` gave a zero of the wrong sign](e8-sign-of-zero-quotient.md)
+- [Fused and general members of a scan each read every frame](fused-and-general-members-read-twice.md)
 - [H1, W8: a late commit undid a command that had nothing to change](h1-late-commit.md)
 - [H10, S15: cancellations that did not hold](h10-cancellations.md)
 - [H11: a query waited behind its own abandoned copy](h11-abandoned-copy.md)
@@ -88,6 +88,7 @@
 - [I7: levels were joined by index](i7-level-labels.md)
 - [I8: other statistics and depths joined a series](i8-statistic-and-depth.md)
 - [I9, TF5: sources in a directory were left out without a message](i9-omitted-sources.md)
+- [Tests that failed now and then](intermittent-ci-failures.md)
 - [K20: corrupt shards beside deleted ones were not always repaired](k20-damaged-replicas.md)
 - [K20: a gateway of a new cluster could not restart without etcd](k20-first-saved-catalog.md)
 - [K20: `test_forked_catalog.py` failed now and then](k20-forked-catalog-test.md)
@@ -122,7 +123,6 @@
 - [N3: packed zeros became non-zero at large regrid ratios](n3-regrid-at-large-ratio.md)
 - [N4: a large `add_offset` made regrids inaccurate](n4-regrid-with-large-offset.md)
 - [A node that could not use etcd kept groups that it did not have](node-without-lease.md)
-- [An outdated gateway refused an ingest because of its catalog](outdated-ingest-refusal.md)
 - [O1: a day-old backup left the cluster degraded](o1-restore-after-expiry.md)
 - [O1: a restore's tag kept versions whose files were deleted (partly open)](o1-tagged-expired-versions.md)
 - [O10: a blocked disk of the etcd leader made healthy nodes `down`](o10-blocked-leader.md)
@@ -140,9 +140,8 @@
 - [O8: `cluster up --tls` broke a running cluster](o8-tls-on-running-cluster.md)
 - [O9, K3: a disk of a lost etcd cluster overwrote its successor](o9-disk-of-lost-cluster.md)
 - [Open bugs](open-bugs.md)
+- [An outdated gateway refused an ingest because of its catalog](outdated-ingest-refusal.md)
 - [Q1: another user's ingest blocked the restore of a deleted dataset](q1-reused-name.md)
-- [RE1: a partitioned job listed the unreadable segments of one partition](re1-unreadable-segments-of-one-partition.md)
-- [RE2: a partition kept retrying a failed gateway while the others were full](re2-retries-of-failed-gateway.md)
 - [R1: a drain ended with one intact copy](r1-unverified-drain.md)
 - [R10: a restart forgot corrupt shards, and one flipped bit prevented it](r10-restart.md)
 - [R11: a long correction never committed in a partial partition](r11-readmission-livelock.md)
@@ -158,6 +157,8 @@
 - [R6: a replaced host confirmed commits for its id](r6-replaced-host.md)
 - [R7, W10: the smallest nodes could not rewrite float64 segments](r7-small-node-rewrites.md)
 - [R9: a lost node's groups went to a full node and were never restored](r9-repair-to-full-node.md)
+- [RE1: a partitioned job listed the unreadable segments of one partition](re1-unreadable-segments-of-one-partition.md)
+- [RE2: a partition kept retrying a failed gateway while the others were full](re2-retries-of-failed-gateway.md)
 - [Format 3: rewrites filled disks, and small nodes refused corrections](rewrite-space-and-memory.md)
 - [S1: a units text aborted every gateway](s1-nested-reference-time.md)
 - [S10: a query revealed the versions of a restricted dataset](s10-restricted-versions.md)
@@ -176,7 +177,7 @@
 - [SM1: undoing the restore of an old backup lost data](sm1-restore-expires-needed-version.md)
 - [SM2: one failed directory listing failed an append](sm2-directory-read-error.md)
 - [SM3: the restore of an old backup deleted a shard of the current catalog](sm3-copy-of-discarded-fork.md)
-- [SM4: three simulation seeds have violations (open)](sm4-unexplained-seeds.md)
+- [SM4: three simulation seeds had violations](sm4-unexplained-seeds.md)
 - [SP1: a stored correction misread a later file of another encoding](sp1-stored-corrections.md)
 - [SP2: a float64 file took the decimal rule from float32 steps](sp2-widened-float32.md)
 - [SP3: an append unpacked its steps beside stored ones that were not](sp3-unapplied-slope.md)
@@ -358,7 +359,7 @@
 - [VY2: the advice of a refusal let a tagged version expire](vy2-untag-advice.md)
 - [VY3: signed bytes with the unpacked range 0 to 250 were read as unsigned](vy3-byte-ranges.md)
 - [VY4: the name `runoff.nc` prevented the refusal of a climatology](vy4-file-name-as-operator.md)
-- [VY5: `t * gain + bias` loses its offset if `t` has no units (open)](vy5-bias-beside-unknown-operands.md)
+- [VY5: `t * gain + bias` lost its offset if `t` had no units](vy5-bias-beside-unknown-operands.md)
 - [VZ1: two separate masks after a conversion need `variables`](vz1-separate-masks.md)
 - [VZ2: a temperature derived from a variable without units loses its offset](vz2-temperature-without-units.md)
 - [VZ3: `--valid-range unpacked` made values with the range 0 to 65535 signed](vz3-whole-unsigned-range.md)

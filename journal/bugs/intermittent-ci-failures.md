@@ -17,7 +17,8 @@ Each failed once in a run of the whole suite, and neither was reproduced, so **b
 
 | Test | Failure | Repetitions | Probable cause | Change |
 |---|---|---|---|---|
-| `test_d12_new_witnesses_...` | The set-up's poll of `/v1/replication` got an error | 0 of 30 | The route answers `unavailable` if etcd takes over 1 s, as in 0.2.0. | The poll continues, within the same timeout. |
-| `test_list_covers_all_partitions` | The list lacked one of 16 segments, after 3 s | 0 of 64 | The test deleted the shards while its abandoned first query could still run. A read between the deletions of two replicas repairs the first. | It deletes them before any query, and checks the partitions on an equal dataset. |
+| `test_d12_new_witnesses_...` | The set-up's poll of `/v1/replication` got an error | 0 of 30 | The route answers `unavailable` if etcd takes over 1 s, as in 0.2.0. | The poll continues after status 503, within the same timeout. |
+| `test_list_covers_all_partitions` | The list lacked one of 16 segments, after 3 s | 0 of 64 | The test deleted the shards while its abandoned first query could still run. A read between the deletions of two replicas repairs the first. | The first query is read to its end. |
 
 The first guess for the second test, a deleted file that a node still had open, was wrong: the cache of open shards compares inodes.
+An independent reviewer (a model) found no way for the product to omit a segment from a complete list, but did not exclude one.

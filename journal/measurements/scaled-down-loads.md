@@ -43,5 +43,5 @@ Nothing waited for another node or for the client. With eight nodes, 90% is the 
 - Single scans are within 1.05 to 1.11 of the disks' limit.
 - **`batch` is further from its limit than before,** at 1.25 to 1.32 against 1.11 to 1.16, and its median job ends at 65 to 85% of the run against 60 to 71%. The nodes
   delivered 4.1 GB to their scans, where the limit counts 3.7. Clusters below 32 storage nodes do not use the [new job order](../design/job-order.md).
-- The profile probably mislabels that load. A shared scan starts after its prefetch, and until then its work counts as queued, not as waiting for the disk.
-  This was not confirmed.
+- The table mislabels that load: a shared scan starts after its prefetch, and until then its work counted as queued. The profile now counts a
+  prefetch as a wait for the disk, and a smaller `batch` on hard disks then showed 84% for the disk and 0% for memory.

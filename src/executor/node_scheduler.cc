@@ -151,6 +151,7 @@ void NodeScheduler::handle_tick() {
 void NodeScheduler::update_metrics(const SchedulerMetrics& metrics,
                                    std::chrono::nanoseconds network_cpu_time) {
   executor_.sample_activity(/*has_queued_work=*/metrics.queued_work_count > 0,
+                            /*is_prefetching=*/prefetcher_.is_waiting_for_disk(),
                             scheduler_.update_cpu_time(network_cpu_time));
   const std::scoped_lock lock(metrics_mutex_);
   metrics_ = metrics;

@@ -19,14 +19,17 @@ class ScanPrefetcher final : private BlockingObserver {
   /// Cancels the waits for disks, and joins the threads.
   void stop_prefetches();
 
+  [[nodiscard]] bool is_waiting_for_disk() const { return waiter_count_ > 0; }
+
  private:
-  void begin_blocking(WaitCause) override {}
-  void end_blocking() override {}
+  void begin_blocking(WaitCause) override { ++waiter_count_; }
+  void end_blocking() override { --waiter_count_; }
   [[nodiscard]] bool is_cancelled() const override { return is_stopping_; }
 
   SchedulerLoop& scheduler_;
   DataService& data_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<int> waiter_count_ = 0;
   ThreadPool threads_;
 };
 

@@ -154,13 +154,13 @@ RunningWork* WorkExecutor::find_work(WorkId work_id) {
   return entry == running_work_.end() ? nullptr : &entry->second.work;
 }
 
-void WorkExecutor::sample_activity(bool has_queued_work,
+void WorkExecutor::sample_activity(bool has_queued_work, bool is_prefetching,
                                    std::chrono::nanoseconds scheduler_cpu_time) {
   const auto is_sending = [](const auto& entry) {
     return entry.second.work.is_waiting_for_output();
   };
   Activity cause = has_queued_work ? Activity::memory : Activity::idle;
-  if (cpu_scheduler_.get_disk_waiter_count() > 0) {
+  if (is_prefetching || cpu_scheduler_.get_disk_waiter_count() > 0) {
     cause = Activity::disk;
   } else if (std::ranges::any_of(running_work_, is_sending)) {
     cause = Activity::sending;

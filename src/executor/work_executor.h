@@ -27,7 +27,8 @@ class WorkExecutor {
 
   [[nodiscard]] ActivityMonitor& get_activity_monitor() { return activity_monitor_; }
   /// Call it on every tick.
-  void sample_activity(bool has_queued_work, std::chrono::nanoseconds scheduler_cpu_time);
+  void sample_activity(bool has_queued_work, bool is_prefetching,
+                       std::chrono::nanoseconds scheduler_cpu_time);
 
   /// Also cancels work that starts later.
   void cancel_all_work();

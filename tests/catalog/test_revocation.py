@@ -102,7 +102,8 @@ def test_d12_new_witnesses_acknowledge_no_revocation_while_the_former_ones_lack_
 
     def count_storage_nodes():
         """The route answers `unavailable` when etcd is late."""
-        return len(other_gateway.request_json("GET", "/v1/replication").get("nodes", []))
+        response = other_gateway.send_request("GET", "/v1/replication")
+        return 0 if response.status == 503 else len(json.load(response)["nodes"])
 
     with contextlib.ExitStack() as cleanup:
         with isolate_nodes(

@@ -220,7 +220,7 @@ def test_older_copy_ends_no_file_of_the_latest_one(cluster):
     run_catalog_command(cluster, "resume-gc")
     wait_for_collection(cluster)
 
-    assert not replicas - count_replicas(nodes)
+    assert replicas and not replicas - count_replicas(nodes)
 
 
 VB3 = expect_bug("VB3: later steps were corrected", "until the dataset is readable")

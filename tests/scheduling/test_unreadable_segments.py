@@ -42,15 +42,13 @@ def test_list_covers_all_partitions(filters):
     with start_cluster(storage_count=2, compute_count=1, settings=settings) as cluster:
         options = ["--days", 8, "--resolution", 10, "--segment-shape", "4,9,9"]
         cluster.run("generate", "sst", *options)
-        # No query may run meanwhile, because its read would repair a shard from the other replica.
+        query = nearcut.connect(cluster.config_path).query({"dataset": "sst", "filters": filters})
+        with query.stream(connections=2) as stream:
+            assert json.loads(next(stream).cursor)["partitions"]
+            # A read during the deletions would repair a shard from its other replica.
+            list(stream)
         for path in cluster.directory.glob("data/*/shards/*/*/*/c.*"):
             path.unlink()
-        cluster.run("generate", "intact", *options)
-        client = nearcut.connect(cluster.config_path)
-        intact_query = client.query({"dataset": "intact", "filters": filters})
-        with intact_query.stream(connections=2) as stream:
-            assert json.loads(next(stream).cursor)["partitions"]
-        query = client.query({"dataset": "sst", "filters": filters})
 
         with pytest.raises(nearcut.UnreadableSegmentsError) as failure:
             query.to_xarray(connections=2)
