@@ -9,7 +9,7 @@ linked entries have the methods. A target that is met only locally or in simulat
 |---|---|---|
 | The layout matches `docs/architecture.md`; version 0.3.0; journal index | Met | |
 | No test imports another | Met | ruff enforces it |
-| Three intermittent tests | Met; one cause is inferred | [Entry](bugs/intermittent-ci-failures.md) |
+| Three intermittent tests | Met; one cause is inferred. Three others failed once each under heavy load, and one of those is open. | [Entry](bugs/intermittent-ci-failures.md) |
 | `./run check` in 3 minutes | Not timed | |
 | `.ci/run` under 25 minutes without caches; three consecutive passes | Not shown: a run beside other work took 15 to 22 minutes | |
 | Record fields for pools and jobs, the `cache` pool, a service class for `is_small` | Not reached | Left to their first users |

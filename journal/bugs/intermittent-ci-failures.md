@@ -22,3 +22,9 @@ Each failed once in a run of the whole suite, and neither was reproduced, so **b
 
 The first guess for the second test, a deleted file that a node still had open, was wrong: the cache of open shards compares inodes.
 An independent reviewer (a model) found no way for the product to omit a segment from a complete list, but did not exclude one.
+
+## Open: a mutant that the checker missed
+
+`test_checker_detects_injected_bug[omit_second_replica]` found no violation in one of six runs of the suite, while the host took half of the
+machine's CPU time. Every shard had two holders when the test listed them, although the mutant deletes the second. The guess was that a concurrent
+query had requested their repair. A delay of 2 s before the listing did not reproduce it in three runs, so **the cause is unknown,** and the test is unchanged.
