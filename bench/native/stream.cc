@@ -1,6 +1,7 @@
 // The command line's client without a disk. Streams the float32 (time, lat, lon) result of the
-// query in the first argument, and prints its statistics with the digest of bench/stream_client.py.
-// An optional second argument is the number of connections.
+// query in the first argument, and prints its statistics with the digest of bench/stream_client.py
+// and the checksum of bench/full_size_workload.py. An optional second argument is the number of
+// connections.
 
 #include <atomic>
 #include <chrono>
@@ -72,6 +73,7 @@ Result<Json> measure_stream(std::string query_text, std::int64_t connection_coun
   statistics["elapsed_seconds"] =
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   statistics["digest"] = compute_crc32c(std::as_bytes(std::span(consumer.checksums)));
+  statistics["checksum"] = std::reduce(consumer.checksums.begin(), consumer.checksums.end());
   return statistics;
 }
 

@@ -7,6 +7,9 @@ monthly and whole-period means at 0.5 degrees. `batch` is 40 uneven main jobs of
 By default, the loads run scaled down on this machine, each from a cold page cache. With --deployed,
 they run on dataset `sst` from `nearcut generate`, in the cluster that NEARCUT_CONFIG names. Whoever
 operates its hosts then limits the disks, drops the page cache and injects faults.
+
+With --native-client, the command line's client streams the loads of one query. It samples no cells,
+so compare its checksum with that of a run without the option.
 """
 
 import argparse
@@ -16,6 +19,7 @@ import functools
 import json
 import os
 import random
+import subprocess
 import time
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
@@ -43,7 +47,7 @@ from bench.full_size_workload import (
     fetch_sampled_answer,
 )
 from bench.limited_disks import limit_storage_nodes
-from bench.load import run_query
+from bench.load import run_query, sleep_until
 from bench.users import CLIENT_PROCESS_COUNT, add_users, connect_user, start_client_processes
 from harness.cluster import Cluster, JsonObject, start_cluster
 from nearcut.config import ClientConfig, load_config
@@ -63,6 +67,7 @@ SUMMED_STATISTICS = (
     "read_bytes",
     "network_bytes",
     "result_bytes",
+    "transferred_bytes",
     "hedged_task_count",
     "retried_task_count",
     "reconnect_count",
@@ -88,6 +93,15 @@ def fetch_answers(
         return list(executor.map(fetch_answer, submissions))
 
 
+def fetch_native_answers(
+    program: Path, config_path: Path, query: JsonObject, start_time: float
+) -> list[SampledAnswer]:
+    environment = os.environ | {"NEARCUT_CONFIG": str(config_path)}
+    sleep_until(start_time)
+    statistics = json.loads(subprocess.check_output([program, json.dumps(query)], env=environment))
+    return [SampledAnswer(statistics["elapsed_seconds"], statistics["checksum"], statistics)]
+
+
 def verify_sample(user: ClientConfig, sample: CellSample) -> int:
     return sample.verify_values(get_client(user))
 
@@ -104,6 +118,9 @@ def describe_answers(answers: list[SampledAnswer]) -> JsonObject:
         "median_seconds": np.percentile(latencies, 50, method="higher"),
         "p99_seconds": np.percentile(latencies, 99, method="higher"),
         "task_count": sum(sum(entry["task_counts_by_cut"]) for entry in statistics),
+        "connection_count": max(
+            (entry.get("connection_count", 1) for entry in statistics), default=0
+        ),
         "checksum": f"{sum(answer.checksum for answer in answers) % 2**32:08x}",
     } | {key: sum(entry[key] for entry in statistics) for key in SUMMED_STATISTICS}
 
@@ -149,21 +166,37 @@ class LoadRunner:
             for index, offset in enumerate(offsets)
         ]
 
+    def _submit_load(
+        self, load: str, submissions: list[Submission], start_time: float, process_count: int
+    ) -> list[Future[list[SampledAnswer]]]:
+        if load in SINGLE_LOADS and (program := self._arguments.native_client):
+            ((_, query, _),) = submissions
+            config_path = self._cluster.config_path
+            return [
+                self._pool.submit(fetch_native_answers, program, config_path, query, start_time)
+            ]
+        count = min(len(submissions), process_count)
+        sample_count = SINGLE_SAMPLE_COUNT if load in SINGLE_LOADS else 2
+        return [
+            self._pool.submit(fetch_answers, submissions[index::count], start_time, sample_count)
+            for index in range(count)
+        ]
+
     def run_loads(self, loads: list[str]) -> JsonObject:
         """Runs the loads at the same time, each in its share of the client processes."""
         start_time = time.monotonic() + START_DELAY_SECONDS
-        log_progress(f"{loads} start at Unix time {time.time() + START_DELAY_SECONDS:.1f}")
+        start_unix_time = time.time() + START_DELAY_SECONDS
         submissions = {load: self._draw_submissions(load) for load in loads}
-        futures: dict[str, list[Future[list[SampledAnswer]]]] = {}
-        for load, items in submissions.items():
-            count = min(len(items), max(CLIENT_PROCESS_COUNT // len(loads), 1))
-            sample_count = SINGLE_SAMPLE_COUNT if load in SINGLE_LOADS else 2
-            futures[load] = [
-                self._pool.submit(fetch_answers, items[index::count], start_time, sample_count)
-                for index in range(count)
-            ]
+        process_count = max(CLIENT_PROCESS_COUNT // len(loads), 1)
+        futures = {
+            load: self._submit_load(load, items, start_time, process_count)
+            for load, items in submissions.items()
+        }
         answers = {load: sum((item.result() for item in futures[load]), []) for load in loads}
-        figures = {load: describe_answers(answers[load]) for load in loads}
+        figures = {
+            load: {"start_unix_time": f"{start_unix_time:.1f}"} | describe_answers(answers[load])
+            for load in loads
+        }
         for load in (load for load in loads if load not in SMALL_LOADS):
             queries = [query for _, query, _ in submissions[load]]
             figures[load] |= self._describe_large_load(queries, answers[load])
@@ -197,6 +230,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--loads", nargs="+", default=DEFAULT_LOADS)
     parser.add_argument("--deployed", action="store_true")
+    parser.add_argument("--native-client", type=Path, help="the built target `stream_benchmark`")
     parser.add_argument("--days", type=int, default=512, help="of the local dataset")
     parser.add_argument("--resolution", type=float, default=0.05, help="of the local dataset")
     parser.add_argument("--storage", type=int, default=8, help="the local storage nodes")
