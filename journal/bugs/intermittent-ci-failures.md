@@ -28,3 +28,13 @@ An independent reviewer (a model) found no way for the product to omit a segment
 `test_checker_detects_injected_bug[omit_second_replica]` found no violation in one of six runs of the suite, while the host took half of the
 machine's CPU time. Every shard had two holders when the test listed them, although the mutant deletes the second. The guess was that a concurrent
 query had requested their repair. A delay of 2 s before the listing did not reproduce it in three runs, so **the cause is unknown,** and the test is unchanged.
+
+## Twelve fault tests at once: a reference that had reconnected
+
+In one run of CI, every test of `test_reader.py` reported 0.59 or 0.66 of a scan as read again. They share one fault-free reference run, whose
+`read_bytes` were too low. The first guess, that the coordinator had not waited for late reports, was not confirmed. With random nodes stopped for
+20 to 600 ms, 11 of 700 runs of that query reported 14 to 75% of its bytes, and each of them had changed its gateway: the second gateway
+adopts work that was reported to the first. The manual defines the statistic as what was reported back.
+
+The reference is now a run without a reconnection, hedge or retry, whose bytes equal those of the previous such run. That is stricter than before,
+because hedges used to raise the reference by up to 7%. The limit, the workload and the faults are unchanged.

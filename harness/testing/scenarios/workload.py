@@ -86,6 +86,30 @@ def write_sparse_source(path):
     )
 
 
+def run_fault_free_scan(cluster, name):
+    """Returns a run whose `read_bytes` are those of exactly one scan.
+
+    A stalled node is a fault: the statistic then includes hedged tasks, or lacks the reports that
+    went to an abandoned gateway or came too late. Two runs without a sign of one must agree.
+    """
+    records = []
+
+    def repeat_scan():
+        record = run_recorded_query(cluster, QueryRecord(name, make_scan_query(name)))
+        assert record.error is None
+        statistics = record.statistics
+        repeated_count = statistics["hedged_task_count"] + statistics["retried_task_count"]
+        if len(record.exchanges) == 1 and repeated_count == 0:
+            records.append(record)
+        return (
+            len(records) > 1
+            and records[-2].statistics["read_bytes"] == records[-1].statistics["read_bytes"]
+        )
+
+    wait_until(repeat_scan, f"two fault-free runs of query '{name}' read equally many bytes")
+    return records[-1]
+
+
 class Sources:
     """The source files, and the expected answer of each query."""
 
@@ -108,7 +132,7 @@ class Sources:
         with start_cluster() as cluster:
             self.ingest_datasets(cluster)
             for name, (dataset, _, _) in SCANS.items():
-                record = run_recorded_query(cluster, QueryRecord(name, make_scan_query(name)))
+                record = run_fault_free_scan(cluster, name)
                 assert (record.description.segment_count == 1) == ("single_segment" in name)
                 assert record.statistics["is_small"] != ("large" in name)
                 reference = compute_reference(self._paths[dataset], record.query)
