@@ -33,7 +33,7 @@ def make_mean_query(
     query["filters"][-1] = {"name": "reduce_time", "statistics": ["mean"]} | (
         {"resample": "month"} if is_monthly else {}
     )
-    return query | {"dtype": "float32"}
+    return query | {"dtype": "float32", "cache": False}
 
 
 class FullSizeWorkload:

@@ -184,13 +184,19 @@ def start_cluster(
     environment: Mapping[str, str] | None = None,
     binary: Path = NEARCUT_BINARY,
     kept_directory: Path | None = None,
+    uses_cache: bool = False,
 ) -> Iterator[Cluster]:
-    """Runs a cluster in `kept_directory` or a temporary one. `settings` override node configs."""
+    """Runs a cluster in `kept_directory` or a temporary one. `settings` override node configs.
+
+    `uses_cache` is the default of each query's `cache`. It is false, so that a repeated query of a
+    benchmark or a fault test scans again. The nodes get it as a variable that 0.2.0 ignores.
+    """
     directory = kept_directory or Path(tempfile.mkdtemp(prefix="nearcut-"))
     up_arguments = ["--storage", storage_count, "--compute", compute_count, "--memory", memory]
     for key, value in (settings or {}).items():
         up_arguments += ["--set", f"{key}={value}"]
-    cluster = Cluster(directory, [*up_arguments, *arguments], environment or {})
+    environment = {"NEARCUT_DEFAULT_CACHE": json.dumps(uses_cache), **(environment or {})}
+    cluster = Cluster(directory, [*up_arguments, *arguments], environment)
     cluster.binary = binary
     try:
         cluster.start()

@@ -7,7 +7,8 @@ hardly overlap. `scan` is one query of everything, and `points` five point serie
 On one machine, which needs root, four storage nodes get disk limits and a small page cache from
 control groups, and each load runs with and without the limit on operations. With --exporters, the
 loads run once on dataset `sst` of the cluster that NEARCUT_CONFIG names. Whoever operates its hosts
-then limits the disks, and drops the page cache before each load.
+then limits the disks, drops the page cache before each load, and starts the nodes with
+NEARCUT_DEFAULT_CACHE=false, which makes `"cache": false` the default.
 """
 
 import argparse

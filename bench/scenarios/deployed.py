@@ -139,6 +139,7 @@ def run_rounds(arguments: argparse.Namespace, day_count: int) -> list[tuple[Json
     edges = [day_count * index // arguments.queries for index in range(arguments.queries + 1)]
     queries = [
         make_main_job(range(*days), resolution=arguments.resolution, dataset=arguments.dataset)
+        | {"cache": False}
         for days in itertools.pairwise(edges)
     ]
     loops = [

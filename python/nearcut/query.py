@@ -52,6 +52,10 @@ class Query(FilterMethods):
         """Sets the type of the floating-point outputs: float32 or float64."""
         return type(self)(self._connection, self._document | {"dtype": np.dtype(dtype).name})
 
+    def cache(self, enabled: bool) -> Self:
+        """With False, the query reuses no work of other jobs and leaves none for them."""
+        return type(self)(self._connection, self._document | {"cache": enabled})
+
     def to_dict(self) -> JsonObject:
         """Returns the JSON form, which `nearcut query` accepts as a file."""
         return copy.deepcopy(self._document)

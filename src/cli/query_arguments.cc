@@ -138,6 +138,11 @@ Status append_positions(const std::string& column_names, const Flag& flag, Json&
   return {};
 }
 
+Status disable_cache(const Flag& /*flag*/, Json& query) {
+  query["cache"] = false;
+  return {};
+}
+
 struct QueryFlag {
   std::function<Status(const Flag& flag, Json& query)> apply_flag;
   Parameter parameter;
@@ -198,13 +203,21 @@ std::vector<QueryFlag> list_query_flags(const std::string& column_names = "") {
         .value_name = "JSON",
         .is_repeated = true}},
       {set_text, {.name = "--dtype", .help = "float32 or float64", .value_name = "TYPE"}},
+      {disable_cache,
+       {.name = "--no-cache",
+        .help = "Reuse no work of other jobs, and leave none for them",
+        .type = ValueType::flag}},
   };
 }
 
-Result<std::string> read_query_file(const std::string& path) {
+/// The members of `overrides` replace those of the file.
+Result<std::string> read_query_file(const std::string& path, const Json& overrides) {
   Result<Json> query = read_json_file(path, "query");
   if (!query && query.error().code == ErrorCode::not_found) {
     query.error().message += "; give a JSON query file, or name a dataset with --dataset";
+  }
+  if (query && query->is_object()) {
+    query->update(overrides);
   }
   return query.map([](const Json& document) { return format_json(document); });
 }
@@ -232,14 +245,14 @@ Result<std::string> build_query_text(const Arguments& arguments) {
     if (definition == definitions.end()) {
       continue;
     }
-    if (path) {
+    if (path && flag.name != "--no-cache") {
       return make_error(ErrorCode::invalid_argument,
                         "{} cannot be combined with the query file '{}'", flag.name, *path);
     }
     NEARCUT_RETURN_IF_ERROR(definition->apply_flag(flag, query));
   }
   if (path) {
-    return read_query_file(*path);
+    return read_query_file(*path, query);
   }
   if (!query.contains("dataset")) {
     return make_error(ErrorCode::invalid_argument, "a query file or --dataset is required");

@@ -1,5 +1,6 @@
 #include "plan/query.h"
 
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "filters/time/time_axis.h"
@@ -51,6 +52,12 @@ std::vector<const Json*> read_filters(JsonObjectReader& reader) {
   return filters;
 }
 
+/// Lets tests and benchmarks change the default on all nodes of a cluster, whatever its clients.
+bool is_cache_used_by_default() {
+  const char* value = std::getenv("NEARCUT_DEFAULT_CACHE");
+  return value == nullptr || std::string_view(value) != "false";
+}
+
 }  // namespace
 
 Status check_variable_count(std::string_view filter_name, std::size_t variable_count) {
@@ -85,6 +92,7 @@ Result<Query> parse_query(const Json& document) {
   if (const auto type_name = reader.get_choice("dtype", {"float32", "float64"})) {
     query.floating_point_type = *parse_data_type(*type_name);
   }
+  query.uses_cache = reader.get_optional<bool>("cache").value_or(is_cache_used_by_default());
   NEARCUT_RETURN_IF_ERROR(reader.check_members());
   if (box != nullptr) {
     NEARCUT_ASSIGN_OR_RETURN(query.box, parse_box(*box));

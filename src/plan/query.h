@@ -27,6 +27,8 @@ struct Query {
   /// Refer to the parsed document.
   std::vector<const Json*> filters;
   std::optional<DataType> floating_point_type;
+  /// See QueryPlan::uses_cache.
+  bool uses_cache = true;
 };
 
 /// Returns ErrorCode::invalid_argument if the output of a filter exceeds kMaxVariableCount.

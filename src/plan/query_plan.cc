@@ -39,6 +39,7 @@ class Planner {
   Result<std::shared_ptr<const QueryPlan>> build_plan(std::string_view query_text, Json document) {
     NEARCUT_ASSIGN_OR_RETURN(const Query query, parse_query(document));
     plan_.query_text = query_text;
+    plan_.uses_cache = query.uses_cache;
     NEARCUT_RETURN_IF_ERROR(request_dataset_version(query));
     NEARCUT_RETURN_IF_ERROR(plan_chain(query));
     push_down_predicates(plan_);

@@ -81,6 +81,8 @@ struct QueryPlan {
   std::string query_text;
   /// A hash of all that determines the result's bytes, which excludes placement and copy counts.
   std::string computation_id;
+  /// If false, the query reuses no work of other jobs and leaves none for them.
+  bool uses_cache = true;
   /// The versions that planning resolved, under the keys "dataset/NAME" and "filter/NAME".
   PinnedVersions pinned_versions;
   /// Every dataset that planning resolved, such as one that only provides a target grid.

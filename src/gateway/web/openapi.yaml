@@ -869,6 +869,10 @@ components:
               placement: {enum: [storage, compute, auto]}
               copies: {type: integer, minimum: 1, maximum: 10000}
         dtype: {enum: [float32, float64]}
+        cache:
+          description: If false, the query reuses no work of other jobs and leaves none for them.
+          type: boolean
+          default: true
     QueryRequest:
       type: object
       required: [query]
