@@ -192,6 +192,16 @@ std::optional<LinkSample> NodeScheduler::sample_link() {
   return link;
 }
 
+std::size_t NodeScheduler::lend_memory(std::size_t idle_bytes) {
+  NodeMemory& memory = context_.memory;
+  // The rest covers what new work allocates before the caches have shrunk.
+  memory.cache.set_limit_bytes(idle_bytes / 4 * 3);
+  const auto get_reserved_bytes = [](const MemoryBudget& budget) {
+    return budget.get_limit_bytes() - budget.get_available_bytes();
+  };
+  return get_reserved_bytes(memory.pinned_cache) + get_reserved_bytes(memory.cache_index);
+}
+
 void NodeScheduler::send_message(const std::string& node_id, std::string message) {
   context_.transport.send(node_id, {kSchedulerMessage, std::move(message)});
 }

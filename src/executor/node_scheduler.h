@@ -52,6 +52,7 @@ class NodeScheduler final : private SchedulerHost {
   std::size_t get_disk_waiter_count() override;
   bool has_stalled_disk() override;
   std::optional<LinkSample> sample_link() override;
+  std::size_t lend_memory(std::size_t idle_bytes) override;
   void send_message(const std::string& node_id, std::string message) override;
   void send_payload(const std::string& node_id, std::string message,
                     std::shared_ptr<const Block> payload, SendToken token) override;

@@ -9,6 +9,7 @@
 #include "ingest/segment_synthesis.h"
 #include "node/storage_service.h"
 #include "replica/data_messages.h"
+#include "replica/partial_service.h"
 #include "replica/replica_reader.h"
 #include "replica/restore_reconciler.h"
 #include "service/write_requests.h"
@@ -45,6 +46,7 @@ class NodeDataService final : public DataService {
 
   Status start() override {
     reconciler_.start();
+    partials_.start();
     if (storage_) {
       return storage_->start();
     }
@@ -61,6 +63,7 @@ class NodeDataService final : public DataService {
 
   void stop() override {
     reconciler_.stop();
+    partials_.stop();
     if (storage_) {
       storage_->stop();
     }
@@ -74,6 +77,7 @@ class NodeDataService final : public DataService {
   }
 
   void describe_status(Json& status) const override {
+    partials_.describe_status(status);
     if (storage_) {
       storage_->describe_status(status);
     }
@@ -114,6 +118,9 @@ class NodeDataService final : public DataService {
   }
 
   SegmentStore* find_local_store() override { return storage_ ? &storage_->get_store() : nullptr; }
+
+  PartialStore* find_partial_store() override { return &partials_; }
+  LocalPartialStore& get_local_partial_store() override { return partials_; }
 
   PeerStatusTable& get_peer_statuses() override { return peer_statuses_; }
 
@@ -157,6 +164,7 @@ class NodeDataService final : public DataService {
                                node_.config.memory_bytes / kOpeningMemoryDivisor};
   PeerStatusTable peer_statuses_;
   HedgedCaller caller_{node_.rpc, peer_statuses_};
+  PartialService partials_{node_, catalog_, peer_statuses_};
   BlobService blobs_{node_.rpc, node_.membership, node_.disks,
                      catalog_,  caller_,          node_.memory.read};
   VersionResolver resolver_{node_.catalog, catalog_, node_.catalog_lease, blobs_,

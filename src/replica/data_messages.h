@@ -27,6 +27,10 @@ inline constexpr MessageType kGetMaintainedEpoch{Channel::data, 9};
 inline constexpr MessageType kRunSynthesisJob{Channel::data, 16};
 /// RewriteRequest, RewriteResponse.
 inline constexpr MessageType kRewriteShards{Channel::data, 20};
+/// The header is a list of PartialGroups. The response lists their keys, each with a 32-bit size.
+inline constexpr MessageType kListPartials{Channel::data, 40};
+/// The header is a PartialKey and a DiskClient. The response is the entry's checksum and bytes.
+inline constexpr MessageType kFetchPartial{Channel::data, 41};
 
 /// The unit in which whole shards are received from clients and copied between nodes.
 inline constexpr std::size_t kShardPieceBytes = 512 * kKibibyte;

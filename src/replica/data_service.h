@@ -17,6 +17,8 @@ namespace nearcut {
 
 inline constexpr std::size_t kMaxBlobBytes = 16 * kMebibyte;
 
+class LocalPartialStore;
+class PartialStore;
 class PeerStatusTable;
 class ScanMember;
 class SegmentStore;
@@ -65,6 +67,10 @@ class DataService : public Service {
 
   /// Returns nullptr on a compute node.
   [[nodiscard]] virtual SegmentStore* find_local_store() = 0;
+
+  /// These two return the same store, and never nullptr.
+  [[nodiscard]] virtual PartialStore* find_partial_store() = 0;
+  [[nodiscard]] virtual LocalPartialStore& get_local_partial_store() = 0;
 
   /// The node's scheduler must connect the result to its failure detector.
   [[nodiscard]] virtual PeerStatusTable& get_peer_statuses() = 0;

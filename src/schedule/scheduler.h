@@ -237,6 +237,10 @@ class SchedulerHost {
   /// Is called at every tick. Returns nothing on a compute node.
   [[nodiscard]] virtual std::optional<LinkSample> sample_link() = 0;
 
+  /// Offers the unreserved bytes of the work and combine pools to caches, until the next call.
+  /// Returns the bytes of the checkpoint pool that the caches take besides.
+  [[nodiscard]] virtual std::size_t lend_memory(std::size_t /*idle_bytes*/) { return 0; }
+
   /// Sends `message` to Scheduler::handle_message() of another node. Messages to one node arrive
   /// in order, and so do payloads; a message may overtake a payload. If either may have been lost,
   /// the host calls Scheduler::handle_disconnect() on the sending node.

@@ -13,6 +13,7 @@ namespace nearcut {
 namespace {
 
 constexpr std::string_view kDescription = "the node configuration";
+constexpr std::int64_t kMaxCacheDiskPercent = 50;
 constexpr std::size_t kMinSecretLength = 32;
 constexpr double kMaxSeconds = 1e9;
 
@@ -103,6 +104,12 @@ void read_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_seconds("unreadable_timeout_seconds", config.unreadable_timeout);
   reader.read_count("user_requests_per_second", config.user_requests_per_second);
   reader.read_seconds("shutdown_grace_seconds", config.shutdown_grace_period);
+  reader.read_count("cache_disk_percent", config.cache_disk_percent, /*minimum=*/0);
+  if (config.cache_disk_percent > kMaxCacheDiskPercent) {
+    reader.record_error(fmt::format("cache_disk_percent={} is above the maximum of {}",
+                                    config.cache_disk_percent, kMaxCacheDiskPercent));
+  }
+  reader.read_seconds("checkpoint_retention_seconds", config.checkpoint_retention);
 }
 
 void read_storage_settings(SettingsReader& reader, NodeConfig& config) {

@@ -57,6 +57,11 @@ struct NodeConfig {
   /// How long running HTTP requests may continue after SIGTERM.
   std::chrono::milliseconds shutdown_grace_period{3000};
 
+  /// The most that the partial store takes of each disk's capacity.
+  std::int64_t cache_disk_percent = 10;
+  /// How long the checkpoints of a job without a client stay on disk.
+  std::chrono::seconds checkpoint_retention = std::chrono::days(1);
+
   /// Rates per storage node. 0 is unlimited.
   std::uint64_t disk_read_bytes_per_second = 0;
   std::uint64_t repair_bytes_per_second = 100 * kMebibyte;

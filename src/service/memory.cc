@@ -114,7 +114,10 @@ NodeMemory::NodeMemory(const MemoryLayout& layout)
       request("request", layout.request_bytes),
       spool("spool", layout.spool_bytes),
       // The node maps the same libraries as a filter host, so its overhead covers one image.
-      filter("filter", layout.filter_bytes + sandbox::kHostImageBytes) {}
+      filter("filter", layout.filter_bytes + sandbox::kHostImageBytes),
+      // Together they leave 15% of the checkpoint pool, which is a third of `combine_bytes`.
+      pinned_cache("pinned_cache", layout.combine_bytes / 5),
+      cache_index("cache_index", layout.combine_bytes / 12) {}
 
 std::vector<std::pair<std::string, const MemoryBudget*>> NodeMemory::list_pools() const {
   return {{"read", &read},

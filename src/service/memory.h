@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "catalog/records/membership.h"
+#include "memory/cache_pool.h"
 #include "memory/memory_budget.h"
 
 namespace nearcut {
@@ -56,6 +57,13 @@ struct NodeMemory {
   MemoryBudget spool;
   /// The processes of registered filters that are idle, merge partials or inspect a new library.
   MemoryBudget filter;
+
+  /// The caches, in memory that the query pools have not reserved.
+  CachePool cache;
+  /// The parts of the partial store that cannot be evicted at once: the entries that tasks read or
+  /// build, and the index. The checkpoint pool shrinks by what these two have reserved.
+  MemoryBudget pinned_cache;
+  MemoryBudget cache_index;
 
   [[nodiscard]] std::vector<std::pair<std::string, const MemoryBudget*>> list_pools() const;
 };

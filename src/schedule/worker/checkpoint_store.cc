@@ -15,6 +15,12 @@ constexpr std::size_t kMaxClosedRootBytesPerJob = 8 * kMebibyte;
 
 }  // namespace
 
+void CheckpointStore::set_limit_bytes(std::size_t limit_bytes) {
+  limit_bytes_ = limit_bytes;
+  while (!evict_closed_roots(/*byte_count=*/0) && evict_smallest_entry(INT64_MAX)) {
+  }
+}
+
 void CheckpointStore::start_execution(WorkerJob& job, ExecutionId execution_id,
                                       const Subtree& subtree) {
   std::optional<Entry> entry =

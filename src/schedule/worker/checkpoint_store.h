@@ -15,6 +15,9 @@ class CheckpointStore {
  public:
   explicit CheckpointStore(std::size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
+  /// Drops partials beyond `limit_bytes`.
+  void set_limit_bytes(std::size_t limit_bytes);
+
   /// Reserves memory for a partial that another node will send, and reports the outcome.
   void start_execution(WorkerJob& job, ExecutionId execution_id, const Subtree& subtree);
   /// Ignores an unknown `execution_id`, like release_execution().

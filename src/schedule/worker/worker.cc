@@ -204,6 +204,7 @@ void Worker::retain_jobs(const std::function<bool(const JobIdentity&)>& is_selec
 void Worker::flush() {
   combiner_.grant_slots();
   runner_.start_queued_executions();
+  lend_idle_memory();
   runner_.send_partials();
   for (const CoordinatorId coordinator_id : reporting_coordinator_ids_) {
     if (const JobPointer job = find_open_job(coordinator_id); job && job->report.is_due()) {
@@ -441,6 +442,17 @@ void Worker::send_session_state(const std::string& node_id, CoordinatorId coordi
   envelope.mutable_report()->set_session_id(session_id);
   envelope.mutable_report()->set_session_state(state);
   context_.send_envelope(node_id, std::move(envelope));
+}
+
+void Worker::lend_idle_memory() {
+  SchedulerMetrics metrics;
+  add_metrics(metrics);
+  const std::size_t pool_bytes =
+      context_.options.work_pool_bytes + context_.options.combine_pool_bytes;
+  const std::size_t used_bytes = metrics.work_pool_used_bytes + metrics.combine_pool_used_bytes;
+  const std::size_t taken_bytes =
+      context_.host.lend_memory(pool_bytes - std::min(pool_bytes, used_bytes));
+  checkpoints_.set_limit_bytes(context_.options.checkpoint_pool_bytes - taken_bytes);
 }
 
 void Worker::sample_link() {

@@ -67,6 +67,7 @@ class Worker {
   void run_command(const JobPointer& job, const wire::Command& command);
   void send_session_state(const std::string& node_id, CoordinatorId coordinator_id,
                           std::uint64_t session_id, wire::Report::SessionState state);
+  void lend_idle_memory();
   void sample_link();
   void send_report(WorkerJob& job);
 
