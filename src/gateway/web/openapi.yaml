@@ -1201,6 +1201,12 @@ components:
           type: object
           additionalProperties: {type: object, properties: {limit_bytes: *count, reserved_bytes: *count}}
         query: {description: The nearcut_query_* gauges, type: object, additionalProperties: *count}
+        cache:
+          description: The nearcut_cache_* metrics of the partial store
+          type: object
+          properties:
+            is_loaded: {description: False until the entries of earlier processes are found, type: boolean}
+          additionalProperties: *count
         storage:
           type: object
           properties:
