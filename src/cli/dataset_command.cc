@@ -10,6 +10,7 @@
 #include "client/catalog_write.h"
 #include "client/ingest/ingest_session.h"
 #include "client/ingest/step_removal.h"
+#include "grid/axis_kind.h"
 #include "grid/tag_name.h"
 
 namespace nearcut {
@@ -36,7 +37,8 @@ std::string format_value(const Json& value) {
 
 std::string format_shape(const Json& shape) {
   std::vector<std::string> sizes;
-  for (const char* axis : {"time", "level", "lat", "lon"}) {
+  for (int kind = 0; kind <= static_cast<int>(AxisKind::bin); ++kind) {
+    const std::string axis(get_axis_name(static_cast<AxisKind>(kind)));
     if (shape.contains(axis)) {
       sizes.push_back(fmt::format("{} {}", axis, format_value(shape[axis])));
     }

@@ -7,6 +7,7 @@
 #include "base/json_memory.h"
 #include "base/mix_bits.h"
 #include "filters/sandbox/process.h"
+#include "grid/axis_kind.h"
 #include "net/http_exchange.h"
 #include "schedule/scheduler_context.h"
 #include "service/memory.h"
@@ -75,10 +76,6 @@ std::size_t get_attribute_bytes(const Attributes& attributes, const AttributeCos
 
 std::size_t get_variable_bytes(const Attributes& attributes) {
   return std::max(kVariableBytes, kKibibyte + get_attribute_bytes(attributes, kStoredCosts));
-}
-
-auto list_axes(const Grid& grid) {
-  return std::array{grid.time.get(), grid.level.get(), grid.lat.get(), grid.lon.get()};
 }
 
 /// Omits the axes that `grid` shares with `other_grid`.
@@ -308,7 +305,9 @@ std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {
   std::size_t byte_count = get_axis_bytes(dataset.grid) +
                            get_attribute_bytes(dataset.attributes, kStoredCosts) +
                            2 * sizeof(TimeExtent) * dataset.extents.size() +
-                           2 * sizeof(VersionStamp) * dataset.version_stamps.size();
+                           2 * sizeof(VersionStamp) * dataset.version_stamps.size() +
+                           sizeof(std::uint64_t) * dataset.step_ids.size() +
+                           (dataset.provenance ? dataset.provenance->query_text.size() : 0);
   for (const DatasetVariable& variable : dataset.variables) {
     byte_count +=
         get_variable_bytes(variable.attributes) + 2 * sizeof(Packing) * variable.packings.size();

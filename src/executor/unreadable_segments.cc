@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "catalog/records/data_catalog.h"
+#include "grid/axis_kind.h"
 #include "plan/work_regions.h"
 
 namespace nearcut {
@@ -38,11 +39,13 @@ std::string format_ranges(std::span<const IndexRange> ranges) {
 
 /// Omits the level.
 std::string format_coordinates(const Grid& grid, const Region& region) {
-  return fmt::format("time {} to {}, lat {:g} to {:g}, lon {:g} to {:g}",
-                     format_time_value(grid.calendar, grid.time->values[region.time.begin]),
-                     format_time_value(grid.calendar, grid.time->values[region.time.end - 1]),
+  const std::string time = fmt::format("{} {} to {}", grid.time->name,
+                                       format_coordinate(grid, *grid.time, region.time.begin),
+                                       format_coordinate(grid, *grid.time, region.time.end - 1));
+  return fmt::format("{}, lat {:g} to {:g}, {} {:g} to {:g}", time,
                      grid.lat->values[region.lat.begin], grid.lat->values[region.lat.end - 1],
-                     grid.lon->values[region.lon.begin], grid.lon->values[region.lon.end - 1]);
+                     grid.lon->name, grid.lon->values[region.lon.begin],
+                     grid.lon->values[region.lon.end - 1]);
 }
 
 std::string describe_segments(const Dataset& dataset, std::span<const std::int64_t> sorted_ids) {

@@ -114,7 +114,9 @@ void describe_decoded_variable(StreamVariable& variable) {
   const DatasetVariable& stored = *variable.stored_variable;
   variable.stored_variable = nullptr;
   variable.stored_time_offset = 0;
-  if (stored.is_flag) {
+  if (stored.is_result) {
+    variable.fill_value = stored.result_fill_value;
+  } else if (stored.is_flag) {
     choose_flag_fill_value(stored, variable);
   }
 }

@@ -5,6 +5,7 @@
 #include "catalog/records/data_transactions.h"
 #include "catalog/records/dataset_changes.h"
 #include "catalog/records/dataset_versions.h"
+#include "grid/axis_kind.h"
 #include "grid/time_segments.h"
 #include "result/description.h"
 #include "storage/segment_store.h"
@@ -14,13 +15,10 @@ namespace {
 
 constexpr std::array<const char*, 4> kAxisNames{"time", "level", "lat", "lon"};
 
-std::array<const Axis*, 4> list_axes(const Grid& grid) {
-  return {grid.time.get(), grid.level.get(), grid.lat.get(), grid.lon.get()};
-}
-
 Json describe_coordinate(const Grid& grid, const Axis& axis, std::int64_t index) {
   const double value = axis.values[index];
-  return &axis == grid.time.get() ? Json(format_time_value(grid.calendar, value)) : Json(value);
+  return has_kind(axis, AxisKind::time) ? Json(format_time_value(grid.calendar, value))
+                                        : Json(value);
 }
 
 Json describe_axis(const Grid& grid, const Axis& axis, bool has_coordinates) {
@@ -34,6 +32,9 @@ Json describe_axis(const Grid& grid, const Axis& axis, bool has_coordinates) {
     description["values"] = axis.values;
     description["lower_bounds"] = axis.lower_bounds;
     description["upper_bounds"] = axis.upper_bounds;
+    for (const AuxiliaryCoordinate& coordinate : axis.auxiliary_coordinates) {
+      description["auxiliary_coordinates"][coordinate.name] = coordinate.values;
+    }
   }
   return description;
 }
@@ -46,7 +47,8 @@ Json summarize_version(const VersionRecord& version) {
   Json shape = Json::object();
   for (int index = 0; index < std::min<int>(version.shape_size(), kAxisNames.size()); ++index) {
     if (version.shape(index) > 0) {
-      shape[kAxisNames[index]] = version.shape(index);
+      shape[index < version.axis_names_size() ? version.axis_names(index) : kAxisNames[index]] =
+          version.shape(index);
     }
   }
   // The time is not known of a version whose record has expired.
@@ -77,6 +79,7 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
                       const Dataset& dataset, bool has_coordinates) {
   Json description = summarize_version(version);
   description["calendar"] = get_calendar_name(dataset.grid.calendar);
+  description["axes"] = Json::object();
   for (const Axis* axis : list_axes(dataset.grid)) {
     if (axis->is_dimension) {
       description["axes"][axis->name] = describe_axis(dataset.grid, *axis, has_coordinates);

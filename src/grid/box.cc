@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "grid/axis_factory.h"
+#include "grid/axis_kind.h"
 #include "grid/coordinates.h"
 
 namespace nearcut {
@@ -39,26 +40,15 @@ std::int64_t find_partition_index(const Axis& axis, const Predicate& is_before) 
                                    indices.begin());
 }
 
-std::string format_coordinate(const Axis& axis, double value) {
-  return axis.stored_type == DataType::float32 ? fmt::format("{}", static_cast<float>(value))
-                                               : fmt::format("{}", value);
-}
-
 std::string describe_extent(const Grid& grid) {
   std::vector<std::string> parts;
-  if (grid.time->is_dimension) {
-    parts.push_back(fmt::format("time {} to {}",
-                                format_time_value(grid.calendar, grid.time->values.front()),
-                                format_time_value(grid.calendar, grid.time->values.back())));
-  }
-  for (const Axis* axis : {grid.level.get(), grid.lat.get(), grid.lon.get()}) {
+  for (const Axis* axis : list_axes(grid)) {
     if (axis->is_dimension) {
-      parts.push_back(fmt::format("{} {} to {}", axis->name,
-                                  format_coordinate(*axis, axis->values.front()),
-                                  format_coordinate(*axis, axis->values.back())));
+      parts.push_back(fmt::format("{} {} to {}", axis->name, format_coordinate(grid, *axis, 0),
+                                  format_coordinate(grid, *axis, axis->size() - 1)));
     }
   }
-  return join_names(parts);
+  return parts.empty() ? "a single value" : join_names(parts);
 }
 
 /// An empty string leaves that end of the range open.
@@ -155,21 +145,22 @@ Result<IndexRange> find_longitude_range(const Axis& axis, const Bounds& bounds) 
 
 /// Returns the result of `find_range(bounds)`, or the whole axis without `bounds`.
 template <typename Bound, typename RangeFinder>
-Result<IndexRange> select_range(const Grid& grid, const Axis& axis,
+Result<IndexRange> select_range(const Grid& grid, AxisKind kind,
                                 const std::optional<std::array<Bound, 2>>& bounds,
                                 const RangeFinder& find_range) {
+  const Axis& axis = *list_axes(grid)[static_cast<std::size_t>(get_grid_axis(kind))];
   if (!bounds) {
     return IndexRange{0, axis.size()};
   }
-  if (!axis.is_dimension) {
+  if (!is_dimension_of_kind(axis, kind)) {
     return make_error(ErrorCode::invalid_argument,
                       "box has bounds for '{}', but the dataset has no such axis; its extent is {}",
-                      axis.name, describe_extent(grid));
+                      get_axis_name(kind), describe_extent(grid));
   }
   const Result<IndexRange> range = find_range(*bounds);
   if (range && range->empty()) {
     const bool is_position =
-        (*bounds)[0] == (*bounds)[1] && (&axis == grid.lat.get() || &axis == grid.lon.get());
+        (*bounds)[0] == (*bounds)[1] && (kind == AxisKind::lat || kind == AxisKind::lon);
     return make_error(
         ErrorCode::invalid_argument,
         "empty selection: box {} [{}, {}] contains no cell centre; the dataset's extent is {}{}",
@@ -226,7 +217,7 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
 }  // namespace
 
 Result<IndexRange> select_time_steps(const Grid& grid, const std::array<std::string, 2>& bounds) {
-  if (!grid.time->is_dimension) {
+  if (!is_dimension_of_kind(*grid.time, AxisKind::time)) {
     return make_error(ErrorCode::invalid_argument, "the dataset has no time axis");
   }
   NEARCUT_ASSIGN_OR_RETURN(const TimePeriod period, parse_time_bounds(grid.calendar, bounds));
@@ -252,12 +243,13 @@ Result<Selection> select_box(const Grid& grid, const Box& box) {
   const auto find_columns = [&](Bounds bounds) { return find_longitude_range(*grid.lon, bounds); };
 
   Selection selection;
-  NEARCUT_ASSIGN_OR_RETURN(selection.time, select_range(grid, *grid.time, box.time, find_times));
+  NEARCUT_ASSIGN_OR_RETURN(selection.time,
+                           select_range(grid, AxisKind::time, box.time, find_times));
   NEARCUT_ASSIGN_OR_RETURN(selection.level,
-                           select_range(grid, *grid.level, box.level, find_levels));
-  NEARCUT_ASSIGN_OR_RETURN(selection.lat, select_range(grid, *grid.lat, box.lat, find_rows));
+                           select_range(grid, AxisKind::level, box.level, find_levels));
+  NEARCUT_ASSIGN_OR_RETURN(selection.lat, select_range(grid, AxisKind::lat, box.lat, find_rows));
   NEARCUT_ASSIGN_OR_RETURN(const IndexRange lon,
-                           select_range(grid, *grid.lon, box.lon, find_columns));
+                           select_range(grid, AxisKind::lon, box.lon, find_columns));
   selection.lon.begin = wrap_index(lon.begin, grid.lon->size());
   selection.lon.end = selection.lon.begin + lon.size();
   selection.grid = {grid.calendar, slice_axis(grid.time, selection.time),

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "grid/grid.h"
+#include "grid/provenance.h"
 #include "grid/region.h"
 #include "grid/variable_meaning.h"
 
@@ -40,6 +41,9 @@ struct DatasetVariable {
   std::vector<Packing> packings;
   VariableKind kind = VariableKind::quantity;
   VariableScale scale = VariableScale::unknown;
+  /// True if a query has computed the values, which then keep their type and fill value in outputs.
+  bool is_result = false;
+  std::optional<std::int64_t> result_fill_value;
 
   [[nodiscard]] const Packing& get_packing(std::int64_t time_index) const;
 };
@@ -122,6 +126,10 @@ struct Dataset {
   std::string source_profile;
   /// The variable by which the values of the others are stored in layers, or empty.
   std::string quality_variable_name;
+  /// Present if the dataset is the saved result of a query.
+  std::optional<Provenance> provenance;
+  /// For the first steps of `grid.time`, or none. See grid/step_ids.h.
+  std::vector<std::uint64_t> step_ids;
 };
 
 [[nodiscard]] inline bool has_translated_extents(const Dataset& dataset) {

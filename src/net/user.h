@@ -22,6 +22,7 @@ struct UserLimits {
   std::optional<std::int64_t> max_running_queries;
   std::optional<std::int64_t> max_queued_queries;
   std::optional<std::int64_t> max_requests_per_second;
+  std::optional<std::int64_t> max_stored_bytes;
 };
 
 /// The authenticated sender of an HTTP request.

@@ -6,6 +6,7 @@
 #include "filters/time/periods.h"
 #include "filters/time/time_axis.h"
 #include "grid/axis_factory.h"
+#include "grid/axis_kind.h"
 #include "grid/time_segments.h"
 #include "plan/baseline_extension.h"
 #include "plan/bound_query.h"
@@ -96,12 +97,27 @@ Status check_same_axis(const Axis& expected, const Axis& actual, const auto& is_
 Status check_same_coordinates(const Axis& expected, const Axis& actual) {
   const double tolerance =
       std::max(get_coordinate_tolerance(expected), get_coordinate_tolerance(actual));
-  return check_same_axis(
+  NEARCUT_RETURN_IF_ERROR(check_same_axis(
       expected, actual,
       [&](std::int64_t index) {
         return std::abs(expected.values[index] - actual.values[index]) <= tolerance;
       },
-      [](const Axis& axis, std::int64_t index) { return axis.values[index]; });
+      [](const Axis& axis, std::int64_t index) { return axis.values[index]; }));
+  const auto are_equal = [](const AuxiliaryCoordinate& left, const AuxiliaryCoordinate& right) {
+    return left.name == right.name &&
+           std::ranges::equal(left.values, right.values, [&](double first, double second) {
+             constexpr double kToleranceDegrees = 1e-4;
+             const double distance = first - second;
+             return std::abs(left.name == "lon" ? std::remainder(distance, kFullCircle)
+                                                : distance) < kToleranceDegrees;
+           });
+  };
+  if (!std::ranges::equal(expected.auxiliary_coordinates, actual.auxiliary_coordinates,
+                          are_equal)) {
+    return make_error(ErrorCode::invalid_argument, "the positions along axis '{}' differ",
+                      expected.name);
+  }
+  return {};
 }
 
 /// Returns whether the coordinate of a step of `bounded` names its period in a series without
@@ -145,6 +161,10 @@ Status check_same_times(const Grid& grid, const Cadence& expected_cadence, const
 
 Status check_same_grid(const Grid& expected, const Source& expected_source, const Grid& actual,
                        const Source& actual_source) {
+  if (!std::ranges::equal(list_axes(expected), list_axes(actual), {}, &Axis::name, &Axis::name)) {
+    return make_error(ErrorCode::invalid_argument, "the dimensions are {} and {}",
+                      format_dimension_names(expected), format_dimension_names(actual));
+  }
   const auto is_gregorian = [](Calendar calendar) {
     return calendar == Calendar::standard || calendar == Calendar::proleptic_gregorian;
   };
@@ -157,8 +177,12 @@ Status check_same_grid(const Grid& expected, const Source& expected_source, cons
     return Cadence(grid.calendar, *source.scan.dataset->grid.time,
                    shift_range({0, grid.time->size()}, source.time_offset));
   };
-  NEARCUT_RETURN_IF_ERROR(check_same_times(expected, make_cadence(expected, expected_source),
-                                           *actual.time, make_cadence(actual, actual_source)));
+  if (has_kind(*expected.time, AxisKind::time)) {
+    NEARCUT_RETURN_IF_ERROR(check_same_times(expected, make_cadence(expected, expected_source),
+                                             *actual.time, make_cadence(actual, actual_source)));
+  } else {
+    NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.time, *actual.time));
+  }
   NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.level, *actual.level));
   NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.lat, *actual.lat));
   return check_same_coordinates(*expected.lon, *actual.lon);
@@ -167,7 +191,8 @@ Status check_same_grid(const Grid& expected, const Source& expected_source, cons
 /// Returns the source of a further dataset, which must be on the grid of stream 0.
 Result<Source> make_second_source(const std::shared_ptr<const Dataset>& dataset, Box box,
                                   const Source& first_source, const Schema& schema) {
-  if (!box.lon) {
+  if (!box.lon && is_dimension_of_kind(*schema.grid.lon, AxisKind::lon) &&
+      is_dimension_of_kind(*dataset->grid.lon, AxisKind::lon)) {
     // Starts the selection at the same cell if the datasets differ in longitude convention.
     const double west = schema.grid.lon->lower_bounds.front();
     box.lon = {west, west + kFullCircle};

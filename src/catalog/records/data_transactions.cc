@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "catalog/records/dataset_codec.h"
 #include "catalog/records/dataset_versions.h"
+#include "grid/axis_kind.h"
 #include "grid/time_segments.h"
 
 namespace nearcut {
@@ -28,6 +29,13 @@ void summarize_dataset(const Dataset& dataset, VersionRecord& version) {
     const std::int64_t size = axis == grid.time ? get_step_count(dataset) : axis->size();
     version.add_shape(axis->is_dimension ? size : 0);
     cell_count *= size;
+    if (!has_kind(*grid.time, AxisKind::time) || !has_kind(*grid.lon, AxisKind::lon)) {
+      version.add_axis_names(axis->name);
+    }
+  }
+  if (dataset.provenance) {
+    const std::vector<std::string>& names = dataset.provenance->input_names;
+    version.mutable_input_names()->Add(names.begin(), names.end());
   }
   for (const DatasetVariable& variable : dataset.variables) {
     version.add_variable_names(variable.name);

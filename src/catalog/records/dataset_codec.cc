@@ -5,6 +5,7 @@
 #include "catalog/records/dataset_validation.h"
 #include "grid/metadata_corrections.h"
 #include "grid/name_conventions.h"
+#include "grid/step_ids.h"
 #include "storage/shard_descriptor.h"
 
 namespace nearcut {
@@ -14,7 +15,8 @@ namespace stored = dataset_proto;
 using StoredAttributes = google::protobuf::RepeatedPtrField<stored::Attribute>;
 using StoredNumbers = google::protobuf::RepeatedField<double>;
 
-/// Version 2 adds the translation of extents, and version 3 the meaning of variables.
+/// Version 2 adds the translation of extents, and version 3 the meaning of variables and the
+/// provenance.
 constexpr std::uint32_t kFormatVersion = 3;
 constexpr std::uint32_t kFirstVersionWithMeaning = 3;
 constexpr std::uint32_t kCorrectionVersion = 1;
@@ -111,6 +113,27 @@ BlockShape decode_shape(const stored::BlockShape& input) {
   return {input.time(), input.lat(), input.lon()};
 }
 
+void encode_provenance(const Provenance& provenance, stored::Provenance& output) {
+  output.set_query_text(provenance.query_text);
+  for (const auto& [key, version] : provenance.pinned_versions) {
+    stored::Provenance::PinnedVersion& encoded = *output.add_pinned_versions();
+    encoded.set_key(key);
+    encoded.set_version(version);
+  }
+  output.set_computation_id(provenance.computation_id);
+  output.mutable_input_names()->Add(provenance.input_names.begin(), provenance.input_names.end());
+}
+
+Provenance decode_provenance(const stored::Provenance& input) {
+  Provenance provenance{.query_text = input.query_text(),
+                        .computation_id = input.computation_id(),
+                        .input_names = {input.input_names().begin(), input.input_names().end()}};
+  for (const stored::Provenance::PinnedVersion& pinned : input.pinned_versions()) {
+    provenance.pinned_versions[pinned.key()] = pinned.version();
+  }
+  return provenance;
+}
+
 std::string encode_header(const Dataset& dataset) {
   const Grid& grid = dataset.grid;
   stored::Header header;
@@ -129,6 +152,10 @@ std::string encode_header(const Dataset& dataset) {
     encoded.set_kind(std::string(get_kind_name(variable.kind)));
     encoded.set_scale(std::string(get_scale_name(variable.scale)));
     encode_attributes(variable.attributes, *encoded.mutable_attributes());
+    encoded.set_is_result(variable.is_result);
+    if (variable.result_fill_value) {
+      encoded.set_result_fill_value(*variable.result_fill_value);
+    }
   }
   encode_attributes(dataset.attributes, *header.mutable_attributes());
   encode_shape(dataset.layout.segment_shape, *header.mutable_segment_shape());
@@ -137,6 +164,9 @@ std::string encode_header(const Dataset& dataset) {
   header.set_free_segment_time(dataset.free_segment_time);
   header.set_source_profile(dataset.source_profile);
   header.set_quality_variable_name(dataset.quality_variable_name);
+  if (dataset.provenance) {
+    encode_provenance(*dataset.provenance, *header.mutable_provenance());
+  }
   return header.SerializeAsString();
 }
 
@@ -166,6 +196,10 @@ Result<Dataset> decode_header(const stored::Header& header) {
     NEARCUT_ASSIGN_OR_RETURN(variable.stored_type, parse_data_type(encoded.stored_type()));
     variable.is_flag = encoded.is_flag();
     variable.attributes = decode_attributes(encoded.attributes());
+    variable.is_result = encoded.is_result();
+    if (encoded.has_result_fill_value()) {
+      variable.result_fill_value = encoded.result_fill_value();
+    }
     if (header.format_version() >= kFirstVersionWithMeaning) {
       NEARCUT_ASSIGN_OR_RETURN(variable.kind, parse_variable_kind(encoded.kind()));
       NEARCUT_ASSIGN_OR_RETURN(variable.scale, parse_variable_scale(encoded.scale()));
@@ -178,6 +212,9 @@ Result<Dataset> decode_header(const stored::Header& header) {
   dataset.free_segment_time = header.free_segment_time();
   dataset.source_profile = header.source_profile();
   dataset.quality_variable_name = header.quality_variable_name();
+  if (header.has_provenance()) {
+    dataset.provenance = decode_provenance(header.provenance());
+  }
   return dataset;
 }
 
@@ -242,6 +279,12 @@ std::string encode_page(const Dataset& dataset, IndexRange time) {
     encoded.set_step_count(stamp->step_count);
     encoded.set_generation_hash(stamp->generation_hash);
   }
+  for (std::int64_t step = time.begin; step < std::min(time.end, get_step_count(dataset)); ++step) {
+    if (const std::uint64_t step_id = get_stored_step_id(dataset, step); step_id != 0) {
+      page.mutable_step_ids()->Resize(static_cast<int>(step - time.begin), 0);
+      page.add_step_ids(step_id);
+    }
+  }
   if (time.end >= get_step_count(dataset) && !dataset.extents.empty()) {
     page.set_truncated_step_count(
         std::max<std::int64_t>(dataset.extents.back().time.end - get_step_count(dataset), 0));
@@ -272,6 +315,10 @@ Status append_page(stored::TimePage page, Dataset& dataset, Axis& time) {
     NEARCUT_RETURN_IF_ERROR(append_extent(page.preceding_extent(), dataset));
   } else {
     page.clear_preceding_packings();
+  }
+  for (int index = 0; index < std::min(page.step_ids_size(), page.cells().values_size()); ++index) {
+    set_stored_step_id(dataset.omitted_step_count + time.size() + index, page.step_ids(index),
+                       dataset);
   }
   append_cells(page.cells(), time);
   for (const stored::ExtentStart& extent : page.extents()) {

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "grid/metadata_corrections.h"
 #include "grid/step_copying.h"
+#include "grid/step_ids.h"
 #include "grid/time_segments.h"
 #include "storage/shard_descriptor.h"
 
@@ -271,8 +272,21 @@ class Splicer {
     }
   }
 
+  /// Returns 0 if the generation of the last extent, which holds `step`, gives its id.
+  [[nodiscard]] std::uint64_t choose_step_id(const Step& step) const {
+    const bool is_rewritten = is_rewritten_by(result_.dataset.extents.back(), generation_);
+    if (!step.is_uploaded()) {
+      return (is_rewritten ? get_step_id : get_stored_step_id)(base_, *step.base_index);
+    }
+    if (source_.provenance) {
+      return get_stored_step_id(source_, *step.source_index);
+    }
+    return is_rewritten ? compute_step_id(generation_) : 0;
+  }
+
   void add_step(const Step& step, Axis& time) {
     const std::int64_t time_index = base_.omitted_step_count + time.size();
+    set_stored_step_id(time_index, choose_step_id(step), result_.dataset);
     if (step.is_uploaded()) {
       append_axis_cell(*source_.grid.time, *step.source_index - source_.omitted_step_count, time);
       append_index(time_index, result_.uploaded_steps);
@@ -413,6 +427,8 @@ void truncate_dataset(Dataset& dataset, std::int64_t step_count) {
   }
   std::erase_if(dataset.version_stamps,
                 [&](const VersionStamp& stamp) { return stamp.step_count > step_count; });
+  dataset.step_ids.resize(
+      std::min(std::ssize(dataset.step_ids), step_count - dataset.omitted_step_count));
   dataset.grid.time = std::make_shared<Axis>(
       truncate_axis(*dataset.grid.time, step_count - dataset.omitted_step_count));
 }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "grid/axis_kind.h"
 #include "grid/time_segments.h"
 #include "grid/type_widening.h"
 #include "grid/units.h"
@@ -50,16 +51,23 @@ Status validate_axis(const Axis& axis, bool must_increase) {
 
 Status validate_grid(const Grid& grid) {
   double cell_count = 1;
-  for (const auto* axis : {&grid.time, &grid.level, &grid.lat, &grid.lon}) {
-    NEARCUT_RETURN_IF_ERROR(validate_axis(**axis, /*must_increase=*/axis != &grid.level));
-    cell_count *= static_cast<double>((*axis)->size());
+  for (int index = 0; const Axis* axis : list_axes(grid)) {
+    const std::optional<AxisKind> kind = find_axis_kind(axis->name);
+    if (!kind || get_grid_axis(*kind) != static_cast<GridAxis>(index++)) {
+      return make_error(ErrorCode::invalid_argument, "axis '{:.80}' is unknown or out of order",
+                        axis->name);
+    }
+    NEARCUT_RETURN_IF_ERROR(
+        validate_axis(*axis, /*must_increase=*/kind != AxisKind::level && kind != AxisKind::bin));
+    if ((kind == AxisKind::lat || kind == AxisKind::lon) && axis->is_dimension &&
+        axis->lower_bounds.empty()) {
+      return make_error(ErrorCode::invalid_argument, "axes 'lat' and 'lon' need bounds");
+    }
+    cell_count *= static_cast<double>(axis->size());
   }
   if (cell_count > kMaxCellCount) {
     return make_error(ErrorCode::invalid_argument, "cell_count={} exceeds the limit of {}",
                       cell_count, kMaxCellCount);
-  }
-  if (grid.lat->lower_bounds.empty() || grid.lon->lower_bounds.empty()) {
-    return make_error(ErrorCode::invalid_argument, "axes 'lat' and 'lon' need bounds");
   }
   return {};
 }
@@ -192,7 +200,7 @@ Status check_appended_attributes(const Dataset& base, const Dataset& appended) {
 
 bool has_same_cells(const Axis& left, const Axis& right) {
   const auto get_cells = [](const Axis& axis) {
-    return std::tie(axis.is_dimension, axis.is_periodic, axis.values, axis.lower_bounds,
+    return std::tie(axis.name, axis.is_dimension, axis.is_periodic, axis.values, axis.lower_bounds,
                     axis.upper_bounds);
   };
   return get_cells(left) == get_cells(right);
@@ -262,6 +270,10 @@ std::string_view find_absent_contents(const Dataset& existing, const Dataset& re
   if (!std::ranges::all_of(existing.variables, has_variable)) {
     return "variables";
   }
+  if (!std::ranges::equal(list_axes(existing.grid), list_axes(replacement.grid), {}, &Axis::name,
+                          &Axis::name)) {
+    return "axes";
+  }
   if (!has_all_steps(existing.grid, replacement.grid)) {
     return "time steps";
   }
@@ -314,7 +326,7 @@ Status validate_change(const Dataset& base, const DatasetChange& change) {
       {"grid",
        base.grid.calendar == grid.calendar && has_same_cells(*base.grid.level, *grid.level) &&
            has_same_cells(*base.grid.lat, *grid.lat) && has_same_cells(*base.grid.lon, *grid.lon)},
-      {"time axis", base.grid.time->is_dimension &&
+      {"time axis", base.grid.time->is_dimension && base.grid.time->name == grid.time->name &&
                         base.grid.time->lower_bounds.empty() == grid.time->lower_bounds.empty()},
   };
   for (const auto& [property, is_equal] : comparisons) {

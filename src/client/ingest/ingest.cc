@@ -11,6 +11,7 @@
 #include "client/ingest/overlap_check.h"
 #include "client/ingest/segment_upload.h"
 #include "client/ingest/source_scan.h"
+#include "grid/axis_kind.h"
 #include "grid/step_copying.h"
 #include "sources/series/step_selection.h"
 #include "storage/quality_layers.h"
@@ -233,7 +234,7 @@ class SourceIngest {
   Status prepare_change() {
     NEARCUT_ASSIGN_OR_RETURN(const Dataset existing,
                              fetch_dataset_suffix(connection_, options_.dataset_name));
-    if (!existing.grid.time->is_dimension) {
+    if (!is_dimension_of_kind(*existing.grid.time, AxisKind::time)) {
       return make_error(ErrorCode::invalid_argument, "dataset '{}' has no time axis to append to",
                         existing.name);
     }

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/bytes.h"
+#include "grid/axis_kind.h"
 
 namespace nearcut {
 
@@ -103,15 +104,14 @@ double get_distance_to_next(const Axis& axis, std::int64_t index) {
 }
 
 Status check_horizontal_axes(const Grid& grid, std::string_view filter_name) {
-  if (grid.lat->name == "lat" && grid.lat->is_dimension && grid.lon->name == "lon" &&
-      grid.lon->is_dimension) {
+  if (is_dimension_of_kind(*grid.lat, AxisKind::lat) &&
+      is_dimension_of_kind(*grid.lon, AxisKind::lon)) {
     return {};
   }
-  return make_error(
-      ErrorCode::invalid_argument,
-      "filter '{}' needs the dimensions lat and lon, but an earlier filter has reduced "
-      "or replaced one of them",
-      filter_name);
+  return make_error(ErrorCode::invalid_argument,
+                    "filter '{}' needs the dimensions lat and lon, but the dataset lacks one, or "
+                    "an earlier filter has reduced or replaced it; the dimensions here are {}",
+                    filter_name, format_dimension_names(grid));
 }
 
 }  // namespace nearcut

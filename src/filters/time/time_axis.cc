@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "filters/time/periods.h"
+#include "grid/axis_kind.h"
 
 namespace nearcut {
 namespace {
@@ -55,13 +56,13 @@ double get_mean_days_per_year(Calendar calendar) {
 }
 
 Status check_time_axis(const Grid& grid, std::string_view user) {
-  if (grid.time->name == "time" && grid.time->is_dimension) {
+  if (is_dimension_of_kind(*grid.time, AxisKind::time)) {
     return {};
   }
   return make_error(ErrorCode::invalid_argument,
                     "{} needs the dimension time, but the dataset has none, or an earlier filter "
-                    "has reduced or replaced it",
-                    user);
+                    "has reduced or replaced it; the dimensions here are {}",
+                    user, format_dimension_names(grid));
 }
 
 std::int64_t count_steps_before(const Axis& time, double time_value) {

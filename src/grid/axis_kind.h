@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "grid/grid.h"
+
+namespace nearcut {
+
+/// What the cells of an axis are. Axis::name is the name of the kind.
+enum class AxisKind : std::uint8_t {
+  time,
+  /// Phases of the year, counted from 1; see filters/time/periods.h.
+  month,
+  season,
+  calendar_day,
+  level,
+  lat,
+  lon,
+  /// Positions, with the auxiliary coordinates "lat" and "lon", and "time" for a track.
+  point,
+  region,
+  /// The intervals of a histogram.
+  bin,
+};
+
+/// The members of Grid.
+enum class GridAxis : std::uint8_t { time, level, lat, lon };
+
+[[nodiscard]] std::string_view get_axis_name(AxisKind kind);
+[[nodiscard]] std::optional<AxisKind> find_axis_kind(std::string_view name);
+
+/// Returns the member of Grid that holds an axis of `kind`.
+[[nodiscard]] GridAxis get_grid_axis(AxisKind kind);
+
+[[nodiscard]] inline bool has_kind(const Axis& axis, AxisKind kind) {
+  return axis.name == get_axis_name(kind);
+}
+
+[[nodiscard]] inline bool is_dimension_of_kind(const Axis& axis, AxisKind kind) {
+  return axis.is_dimension && has_kind(axis, kind);
+}
+
+/// Returns the axes in the order of GridAxis.
+[[nodiscard]] inline std::array<const Axis*, 4> list_axes(const Grid& grid) {
+  return {grid.time.get(), grid.level.get(), grid.lat.get(), grid.lon.get()};
+}
+
+/// Returns the names of the dimensions, such as "month, lat, lon", or "(none)".
+[[nodiscard]] std::string format_dimension_names(const Grid& grid);
+
+/// Returns the coordinate of cell `index` of an axis of `grid`, as a date if it is a time.
+[[nodiscard]] std::string format_coordinate(const Grid& grid, const Axis& axis, std::int64_t index);
+
+}  // namespace nearcut
