@@ -1,10 +1,14 @@
 #include "disk/disk.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <cerrno>
+#include <cmath>
 
 #include "base/blocking_scope.h"
 #include "base/log.h"
+#include "disk/page_cache_size.h"
 
 namespace nearcut {
 namespace {
@@ -35,6 +39,14 @@ std::shared_ptr<DiskRequest> make_request(DiskAccess access, std::function<Statu
   request->access = access;
   request->function = std::move(function);
   return request;
+}
+
+void evict_files(const std::vector<FileRanges>& files) {
+  for (const auto& [path, ranges] : files) {
+    if (const Result<File> file = File::open(path, O_RDONLY | O_NONBLOCK)) {
+      std::ranges::for_each(ranges, std::bind_front(evict_range, std::cref(*file)));
+    }
+  }
 }
 
 bool permits_access(DiskState state, DiskAccess access) {
@@ -81,8 +93,11 @@ Status Disk::start() {
   }
   lock.unlock();
   Status status = is_finished ? request->status : check_access(DiskAccess::read);
+  update_cache_limit();
   monitor_.start("disk-monitor", options_.tick_interval, [this](const std::stop_token&) {
-    monitor_health();
+    if (monitor_health() > 0) {
+      update_cache_limit();
+    }
     return Status{};
   });
   return status;
@@ -101,6 +116,17 @@ void Disk::post_request(DiskAccess access, std::function<void()> function) {
 void Disk::post_prefetch(const std::shared_ptr<DiskRequest>& request) {
   if (permits_access(state_, DiskAccess::read) && reads_.queue->accepts_prefetches()) {
     reads_.queue->submit_request(request);
+  }
+}
+
+void Disk::record_bulk_load(const std::string& path, const ByteRanges& ranges) {
+  std::vector<FileRanges> files = bulk_pages_.record_bulk_load(path, ranges);
+  if (!files.empty()) {
+    const auto request = make_request(DiskAccess::read, [files = std::move(files)] {
+      evict_files(files);
+      return Status{};
+    });
+    post_prefetch(request);
   }
 }
 
@@ -188,7 +214,7 @@ RequestQueue& Disk::get_queue(DiskAccess access) const {
   return *(access == DiskAccess::read ? reads_ : writes_).queue;
 }
 
-void Disk::monitor_health() {
+std::int64_t Disk::monitor_health() {
   const std::lock_guard lock(mutex_);
   const QueueSample read_sample = reads_.queue->advance_time(options_.tick_interval);
   const QueueSample write_sample = writes_.queue->advance_time(options_.tick_interval);
@@ -208,18 +234,13 @@ void Disk::monitor_health() {
   }
   publish_state();
   start_probes(write_sample.is_syncing);
-  protect_reused_ranges(read_sample.loaded_bytes);
   ++tick_count_;
+  return read_sample.loaded_bytes;
 }
 
-void Disk::protect_reused_ranges(std::int64_t loaded_bytes) {
-  loaded_bytes_since_touch_ += loaded_bytes;
-  if (loaded_bytes_since_touch_ >= 2 * ReuseTracker::kMaxReusedBytes &&
-      directory_->get_cache_access() == CacheAccess::nonblocking_calls) {
-    loaded_bytes_since_touch_ = 0;
-    post_request(DiskAccess::read,
-                 std::bind_front(touch_cached_ranges, reuse_tracker_.list_reused_ranges()));
-  }
+void Disk::update_cache_limit() {
+  bulk_pages_.set_limit_bytes(std::llround(options_.bulk_cache_fraction *
+                                           static_cast<double>(measure_page_cache_capacity())));
 }
 
 void Disk::record_failure(Channel& channel, const Error& error) {

@@ -8,9 +8,9 @@
 #include <type_traits>
 
 #include "base/periodic_task.h"
+#include "disk/bulk_page_tracker.h"
 #include "disk/data_directory.h"
 #include "disk/request_queue.h"
-#include "disk/reuse_tracker.h"
 
 namespace nearcut {
 
@@ -23,6 +23,10 @@ struct DiskOptions {
   std::size_t max_running_count = 8;
   /// The stall timeouts and the probe intervals are multiples of this.
   std::chrono::milliseconds tick_interval{250};
+  /// The part of measure_page_cache_capacity() that the disk's bulk loads may fill, and the number
+  /// of their files that it tracks.
+  double bulk_cache_fraction = 0.8;
+  std::size_t max_tracked_file_count = 1024;
 };
 
 struct DiskStatus {
@@ -94,8 +98,12 @@ class Disk {
   [[nodiscard]] const std::filesystem::path& get_path() const { return directory_->get_path(); }
   [[nodiscard]] const DataDirectory& get_directory() const { return *directory_; }
   [[nodiscard]] FileCloser get_file_closer() const;
-  /// The disk keeps the tracker's reused ranges in the page cache during scans.
-  [[nodiscard]] ReuseTracker& get_reuse_tracker() { return reuse_tracker_; }
+
+  /// See BulkPageTracker. record_bulk_load() starts the evictions.
+  void record_bulk_load(const std::string& path, const ByteRanges& ranges);
+  void record_interactive_read(const std::string& path, const ByteRanges& ranges) {
+    bulk_pages_.record_interactive_read(path, ranges);
+  }
 
   /// See DataDirectory.
   void set_attach_hook(std::function<Status()> hook) {
@@ -117,14 +125,15 @@ class Disk {
 
   [[nodiscard]] Status run_function(DiskAccess access, std::function<Status()> function);
   [[nodiscard]] RequestQueue& get_queue(DiskAccess access) const;
-  void monitor_health();
+  /// Returns the bytes that were loaded since the last call.
+  std::int64_t monitor_health();
+  void update_cache_limit();
 
   /// These require `mutex_`.
   void record_failure(Channel& channel, const Error& error);
   void collect_probe(Channel& channel);
   void start_probes(bool is_syncing);
   void publish_state();
-  void protect_reused_ranges(std::int64_t loaded_bytes);
 
   const std::shared_ptr<DataDirectory> directory_;
   const DiskOptions options_;
@@ -134,8 +143,7 @@ class Disk {
   std::int64_t tick_count_ = 0;
   std::atomic<DiskState> state_ = DiskState::healthy;
   std::uint64_t transition_count_ = 0;
-  ReuseTracker reuse_tracker_;
-  std::int64_t loaded_bytes_since_touch_ = 0;
+  BulkPageTracker bulk_pages_{options_.max_tracked_file_count};
   PeriodicTask monitor_;
 };
 

@@ -206,11 +206,6 @@ Status DiskFile::evict_cached_pages() const {
 }
 
 Status DiskFile::load_ranges(ByteRanges ranges) const {
-  if (get_thread_disk_client().io_class == IoClass::interactive) {
-    for (const IndexRange range : ranges) {
-      disk_->get_reuse_tracker().record_read(path_, range);
-    }
-  }
   const std::shared_ptr<DiskRequest> request = make_load_request(std::move(ranges));
   return request ? disk_->wait_for_request(request) : Status{};
 }
@@ -247,6 +242,10 @@ std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) cons
   const bool can_query_cache = directory.get_cache_access() == CacheAccess::nonblocking_calls;
   std::erase_if(ranges, std::mem_fn(&IndexRange::empty));
   coalesce_ranges(ranges);
+  const bool is_interactive = get_thread_disk_client().io_class == IoClass::interactive;
+  if (is_interactive) {
+    disk_->record_interactive_read(path_, ranges);
+  }
   if (can_query_cache) {
     ranges = list_uncached_ranges(*file_, ranges);
   }
@@ -264,6 +263,9 @@ std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) cons
         last_range.size() > directory.get_max_load_bytes()) {
       last_range.end = size;
     }
+  }
+  if (!is_interactive) {
+    disk_->record_bulk_load(path_, request->load.ranges);
   }
   return request;
 }

@@ -27,7 +27,13 @@ Result<DiskSet> DiskSet::open(const std::vector<std::filesystem::path>& director
 DiskOptions DiskSet::choose_options(std::uint64_t node_memory_bytes, std::size_t disk_count) {
   constexpr std::size_t kMemoryDivisor = 64;
   const std::size_t disk_bytes = node_memory_bytes / kMemoryDivisor / disk_count;
-  return {.max_running_count = std::clamp<std::size_t>(disk_bytes / (2 * kDiskPieceBytes), 2, 16)};
+  // An entry takes about a third of this.
+  constexpr std::size_t kBytesPerTrackedFile = kKibibyte;
+  DiskOptions options;
+  options.max_running_count = std::clamp<std::size_t>(disk_bytes / (2 * kDiskPieceBytes), 2, 16);
+  options.bulk_cache_fraction /= static_cast<double>(disk_count);
+  options.max_tracked_file_count = disk_bytes / kBytesPerTrackedFile;
+  return options;
 }
 
 std::vector<Disk*> DiskSet::list_healthy_disks() const {

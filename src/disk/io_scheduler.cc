@@ -18,11 +18,7 @@ std::int64_t get_weight(const DiskRequest& request) {
 }
 
 std::int64_t get_load_cost(const CacheLoad& load) {
-  std::int64_t cost = 0;
-  for (const IndexRange range : load.ranges) {
-    cost += kOperationCost + range.size();
-  }
-  return cost;
+  return kOperationCost * std::ssize(load.ranges) + count_bytes(load.ranges);
 }
 
 bool is_congestion_controlled(const DiskRequest& request) {
@@ -62,17 +58,13 @@ bool can_include_ranges(const DiskRequest& request, const ByteRanges& ranges) {
 
 }  // namespace
 
-std::shared_ptr<DiskRequest> IoScheduler::add_request(std::shared_ptr<DiskRequest> request,
-                                                      Time now) {
+std::shared_ptr<DiskRequest> IoScheduler::add_request(std::shared_ptr<DiskRequest> request) {
   if (request->is_probe) {
     waiting_probe_ = request;
     return request;
   }
   ClassQueue& queue = get_queue(*request);
   const bool is_interactive = request->client.io_class == IoClass::interactive;
-  if (is_interactive) {
-    congestion_.record_interactive_request(now);
-  }
   if (queue.requests.empty()) {
     const std::int64_t credit = is_interactive ? kInteractiveBurstCost / get_weight(*request) : 0;
     class_clock_.limit_lag(queue.flow, credit);
@@ -133,7 +125,11 @@ std::optional<DiskOperation> IoScheduler::start_operation(Time now) {
   selected->flow.finish_tag += (kOperationCost + range.size()) / get_weight(*request);
   ++request->running_operation_count;
   ++running_count_;
-  controlled_count_ += is_congestion_controlled(*request) ? 1 : 0;
+  if (is_congestion_controlled(*request)) {
+    ++controlled_count_;
+  } else if (request->access == DiskAccess::read) {
+    congestion_.record_interactive_start(now);
+  }
   return DiskOperation{request, range, now};
 }
 
@@ -147,9 +143,9 @@ bool IoScheduler::finish_operation(const DiskOperation& operation, std::int64_t 
   if (is_congestion_controlled(request)) {
     --controlled_count_;
     congestion_.record_completion(operation.start_time, now, loaded_bytes,
-                                  /*has_backlog=*/get_waiting_count() > 0);
-  } else if (loaded_bytes > 0) {
-    congestion_.record_interactive_load(now, loaded_bytes);
+                                  /*has_backlog=*/get_waiting_count() + controlled_count_ > 0);
+  } else if (request.access == DiskAccess::read) {
+    congestion_.record_interactive_completion(now, loaded_bytes);
   }
   return --request.running_operation_count == 0 && !has_unstarted_ranges(request);
 }
@@ -181,7 +177,11 @@ std::optional<IoScheduler::Time> IoScheduler::get_start_time(const ClassQueue& q
   if (is_saturated()) {
     return std::nullopt;
   }
-  return request.load.file ? congestion_.get_next_load_time() : Time{};
+  if (!request.load.file) {
+    return Time{};
+  }
+  const bool is_held = queues_.front().flow.finish_tag <= queue.flow.finish_tag;
+  return std::max(congestion_.get_paced_time(), is_held ? congestion_.get_hold_end_time() : Time{});
 }
 
 std::shared_ptr<DiskRequest> IoScheduler::merge_load(ClassQueue& queue,

@@ -34,7 +34,7 @@ class IoScheduler {
       : max_running_count_(max_running_count), congestion_(max_running_count) {}
 
   /// Returns `request`, or an earlier load of the same file and class that now includes it.
-  std::shared_ptr<DiskRequest> add_request(std::shared_ptr<DiskRequest> request, Time now);
+  std::shared_ptr<DiskRequest> add_request(std::shared_ptr<DiskRequest> request);
   /// Discards a function that has not started. A load remains, since it may be shared.
   void remove_request(const std::shared_ptr<DiskRequest>& request);
 

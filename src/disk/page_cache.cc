@@ -65,6 +65,14 @@ void coalesce_ranges(ByteRanges& ranges) {
   ranges.shrink_to_fit();
 }
 
+std::int64_t count_bytes(const ByteRanges& ranges) {
+  std::int64_t byte_count = 0;
+  for (const IndexRange range : ranges) {
+    byte_count += range.size();
+  }
+  return byte_count;
+}
+
 std::int64_t find_max_load_bytes(dev_t device) {
   // Each page can need a segment of its own, and one bio has at most 256 of them.
   constexpr std::int64_t kMaxBytes = kMebibyte;
@@ -115,10 +123,14 @@ IndexRange remove_cached_prefix(const File& file, IndexRange range) {
   return range;
 }
 
+void evict_range(const File& file, IndexRange range) {
+  ::posix_fadvise(file.get_descriptor(), range.begin, range.size(), POSIX_FADV_DONTNEED);
+}
+
 void load_range(const File& file, IndexRange range) {
   const int descriptor = file.get_descriptor();
   // Each run of pages between those that have survived an eviction would be a request of its own.
-  ::posix_fadvise(descriptor, range.begin, range.size(), POSIX_FADV_DONTNEED);
+  evict_range(file, range);
   ::posix_fadvise(descriptor, range.begin, range.size(), POSIX_FADV_WILLNEED);
   for (std::int64_t offset = range.begin + kMinAdviceBytes; offset < range.end;
        offset += kMinAdviceBytes) {

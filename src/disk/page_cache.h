@@ -23,6 +23,8 @@ inline constexpr std::int64_t kMaxGapBytes = 256 * kKibibyte;
 /// Sorts `ranges`, and joins those whose gap costs less than another request.
 void coalesce_ranges(ByteRanges& ranges);
 
+[[nodiscard]] std::int64_t count_bytes(const ByteRanges& ranges);
+
 /// Returns the largest read into the page cache that the kernel does not split for `device`.
 [[nodiscard]] std::int64_t find_max_load_bytes(dev_t device);
 
@@ -41,6 +43,9 @@ void disable_implicit_io(const File& file);
 
 /// Reads `range` into the page cache, and waits for it. An error appears when the bytes are read.
 void load_range(const File& file, IndexRange range);
+
+/// Drops the clean pages that lie wholly within `range` from the page cache.
+void evict_range(const File& file, IndexRange range);
 
 /// Moves the cached pages of `range` to the kernel's active list. Otherwise pages that have not
 /// been read yet are the first to be evicted. Has the requirements of is_range_cached().

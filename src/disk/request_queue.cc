@@ -52,7 +52,7 @@ std::shared_ptr<DiskRequest> RequestQueue::submit_request(
   if (!scheduler_ || (!key.empty() && !deduplication_keys_.insert(key).second)) {
     return request;
   }
-  std::shared_ptr<DiskRequest> queued_request = scheduler_->add_request(request, Clock::now());
+  std::shared_ptr<DiskRequest> queued_request = scheduler_->add_request(request);
   if (scheduler_->get_next_start_time()) {
     lock.unlock();
     request_added_.notify_one();

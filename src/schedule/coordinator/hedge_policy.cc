@@ -69,10 +69,11 @@ std::optional<Route> HedgePolicy::find_small_task_route(const HedgeCandidate& ca
       age > std::max<Time>(tuning_.task_overdue_timeout, tuning_.task_overdue_factor * duration);
   const bool has_budget =
       gateway_budget_.has_token() && !execution.has_output && !candidate.depends_on_other_jobs;
-  // A late node gets no further tasks, which bounds its hedges without the budget. Behind a
-  // contended link, every node is late at times.
+  // Behind a contended link, every node is late at times.
   const bool is_node_late = has_late_node(execution.route) && !candidate.depends_on_other_jobs;
-  if (!is_node_late && (age <= delay || !(has_budget || is_overdue))) {
+  // Busy nodes are often late too, so beyond the budget both the node and the task must be late.
+  if (age > delay ? !(is_node_late || has_budget || is_overdue)
+                  : !(is_node_late && gateway_budget_.has_token())) {
     return std::nullopt;
   }
   const std::optional<Route> route = job_.router.find_hedge_route(
