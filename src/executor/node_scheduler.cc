@@ -219,12 +219,25 @@ void NodeScheduler::send_payload(const std::string& node_id, std::string message
 
 void NodeScheduler::prepare_job(std::shared_ptr<const JobIdentity> identity,
                                 const std::string& coordinator_node_id) {
+  if (auto job = plans_.find_rebuilt_plan(*identity); job && !job->is_temporary) {
+    scheduler_.post_input([job_id = identity->job_id, job = std::move(job)](Scheduler& scheduler) {
+      scheduler.handle_job_prepared(job_id, job);
+    });
+    return;
+  }
   const auto on_planned = [this, job_id = identity->job_id](const PlanService::RebuildResult& job) {
     if (!job) {
       log_warning("job_id={}: cannot derive the plan: {}", job_id, job.error().message);
     }
-    scheduler_.apply_input(
-        [&](Scheduler& scheduler) { scheduler.handle_job_prepared(job_id, job); });
+    const auto input = [job_id, job](Scheduler& scheduler) {
+      scheduler.handle_job_prepared(job_id, job);
+    };
+    // Any other plan is dropped when this function returns.
+    if (job && dynamic_cast<const PreparedJob*>(job->get()) != nullptr) {
+      scheduler_.post_input(input);
+    } else {
+      scheduler_.apply_input(input);
+    }
   };
   plans_.rebuild_plan(identity, coordinator_node_id, on_planned);
 }

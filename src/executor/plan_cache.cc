@@ -8,12 +8,13 @@ namespace nearcut {
 namespace {
 
 constexpr std::size_t kMarginDivisor = 4;
+constexpr std::size_t kRecentPlanDivisor = 16;
 constexpr std::size_t kMaxDatasetCount = 64;
 
 }  // namespace
 
 Result<Reservation> PlanCache::reserve_bytes(std::size_t byte_count) {
-  evict_datasets(byte_count);
+  evict_unused(byte_count);
   return budget_.reserve_bytes(byte_count);
 }
 
@@ -22,7 +23,7 @@ std::optional<Reservation> PlanCache::try_reserve_plan(std::size_t byte_count, b
   const std::size_t margin_bytes =
       is_small && byte_count <= full_margin_bytes ? 0 : full_margin_bytes;
   const std::size_t required_bytes = std::min(byte_count + margin_bytes, budget_.get_limit_bytes());
-  evict_datasets(required_bytes);
+  evict_unused(required_bytes);
   if (required_bytes > budget_.get_available_bytes()) {
     return std::nullopt;
   }
@@ -64,7 +65,9 @@ void PlanCache::keep_last_unpinned_plan(std::shared_ptr<const PlannedJob> job) {
   last_unpinned_job_.swap(job);
 }
 
-void PlanCache::evict_datasets(std::size_t required_bytes) {
+void PlanCache::evict_unused(std::size_t required_bytes) {
+  while (required_bytes > budget_.get_available_bytes() && recent_plans_.drop_oldest_plan()) {
+  }
   if (required_bytes > budget_.get_available_bytes()) {
     const std::scoped_lock lock(mutex_);
     std::erase_if(datasets_, [](const auto& dataset) { return dataset.use_count() == 1; });
@@ -74,8 +77,25 @@ void PlanCache::evict_datasets(std::size_t required_bytes) {
 void PlanCache::add_plan(const std::string& plan_key,
                          const std::shared_ptr<const PreparedJob>& job) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(plans_, [](const auto& entry) { return entry.second.expired(); });
+  if (plans_.size() >= max_plan_count_) {
+    std::erase_if(plans_, [](const auto& entry) { return entry.second.expired(); });
+    max_plan_count_ = 2 * plans_.size();
+  }
   plans_.emplace(plan_key, job);
+}
+
+void PlanCache::retain_plan(RecentPlan plan) {
+  const QueryPlan& query_plan = plan.job->get_plan();
+  plan.memory_bytes = estimate_plan_memory_bytes(query_plan) + plan.query_text.size();
+  // The plan also keeps a dataset version that the gateway's own cache has dropped.
+  std::size_t kept_bytes = plan.memory_bytes;
+  for (const auto& dataset : query_plan.datasets) {
+    kept_bytes += estimate_metadata_memory_bytes(*dataset);
+  }
+  if (!plan.job->is_temporary && is_small_query(query_plan) &&
+      kept_bytes <= budget_.get_limit_bytes() / kRecentPlanDivisor) {
+    recent_plans_.add_plan(std::move(plan), std::chrono::steady_clock::now());
+  }
 }
 
 std::shared_ptr<const PreparedJob> PlanCache::find_plan(const std::string& plan_key) {

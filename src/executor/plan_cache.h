@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "executor/recent_plans.h"
 #include "memory/memory_budget.h"
 #include "schedule/job_description.h"
 
@@ -41,9 +42,11 @@ struct PreparedJob : PlannedJob {
 /// outlive both. Thread-safe.
 class PlanCache {
  public:
-  explicit PlanCache(std::size_t limit_bytes) : budget_("plan", limit_bytes) {}
+  explicit PlanCache(std::size_t limit_bytes)
+      : budget_("plan", limit_bytes), recent_plans_(limit_bytes / 2) {}
 
-  /// Evicts unused datasets if necessary. Never waits, since the caller may hold other datasets.
+  /// Evicts unused plans and datasets if necessary. Never waits, since the caller may hold other
+  /// datasets.
   [[nodiscard]] Result<Reservation> reserve_bytes(std::size_t byte_count);
 
   /// Never waits. Leaves room for datasets, for the last unpinned plan, and for small queries.
@@ -60,6 +63,10 @@ class PlanCache {
   void add_plan(const std::string& plan_key, const std::shared_ptr<const PreparedJob>& job);
   [[nodiscard]] std::shared_ptr<const PreparedJob> find_plan(const std::string& plan_key);
 
+  /// Adds `plan` to the recent plans, if it is that of a small query and needs little memory.
+  void retain_plan(RecentPlan plan);
+  [[nodiscard]] RecentPlans& get_recent_plans() { return recent_plans_; }
+
   [[nodiscard]] std::shared_ptr<const Dataset> add_dataset(Dataset dataset,
                                                            Reservation reservation);
   [[nodiscard]] std::shared_ptr<const Dataset> find_dataset(const std::string& uuid,
@@ -71,8 +78,8 @@ class PlanCache {
   }
 
  private:
-  /// Evicts the unused datasets unless `required_bytes` are available.
-  void evict_datasets(std::size_t required_bytes);
+  /// Evicts recent plans, and then the unused datasets, unless `required_bytes` are available.
+  void evict_unused(std::size_t required_bytes);
 
   MemoryBudget budget_;
   /// Is locked before `mutex_`.
@@ -81,9 +88,12 @@ class PlanCache {
   std::mutex mutex_;
   /// Two threads may derive the same plan at once.
   std::multimap<std::string, std::weak_ptr<const PreparedJob>> plans_;
+  /// The expired entries of `plans_` are erased when it reaches this size.
+  std::size_t max_plan_count_ = 0;
   std::shared_ptr<const PlannedJob> last_unpinned_job_;
   /// The newest is first.
   std::deque<std::shared_ptr<const Dataset>> datasets_;
+  RecentPlans recent_plans_;
 };
 
 }  // namespace nearcut

@@ -10,6 +10,7 @@
 #include "executor/message_types.h"
 #include "executor/query.pb.h"
 #include "executor/unpinned_job.h"
+#include "replica/version_resolver.h"
 
 namespace nearcut {
 namespace {
@@ -28,6 +29,7 @@ constexpr std::size_t kTextPartBytes = 32 * kKibibyte;
 /// ends early if the coordinator is silent or its connection is lost.
 constexpr std::chrono::hours kFetchTimeout{24};
 constexpr std::chrono::milliseconds kRequestMemoryTimeout{2000};
+constexpr std::chrono::seconds kExpiryCheckInterval{1};
 constexpr std::chrono::milliseconds kInterruptionCheckInterval{20};
 /// The serialized and the parsed form of a fetched dataset exist together.
 constexpr std::size_t kDatasetCopyCount = 2;
@@ -54,6 +56,12 @@ auto retry_fetch(const auto& fetch) {
       return result;
     }
   }
+}
+
+/// Such a plan keeps the filter's library.
+bool has_registered_filter(const QueryPlan& plan) {
+  return std::ranges::any_of(plan.stages,
+                             [](const Stage& stage) { return stage.traits.is_external; });
 }
 
 query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
@@ -91,7 +99,11 @@ PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver
                                           kMinPlanningThreadCount, kMaxPlanningThreadCount)),
       small_rebuilding_threads_("small-plan", kRebuildingThreadCount),
       large_rebuilding_threads_("large-plan", kRebuildingThreadCount, ThreadPriority::background),
-      serving_threads_("plan-serve", kServingThreadCount) {
+      serving_threads_("plan-serve", kServingThreadCount),
+      expiry_timer_(context.loop) {
+  expiry_timer_.run_every(kExpiryCheckInterval, [this] {
+    cache_.get_recent_plans().drop_expired_plans(std::chrono::steady_clock::now());
+  });
   context.rpc.set_handler(kFetchPlanInput, [this](IncomingMessage request, Rpc::Responder respond) {
     serving_threads_.post([this, request = std::move(request), respond = std::move(respond)] {
       respond(serve_plan_input(request));
@@ -102,6 +114,9 @@ PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver
 PlanService::PlanResult PlanService::create_plan(const User& user, std::string query_text,
                                                  const PinnedVersions& pinned_versions,
                                                  const InterruptionCheck& check_interruption) {
+  if (auto job = find_recent_plan(user, query_text, pinned_versions)) {
+    return job;
+  }
   const auto caller_token = std::make_shared<char>();
   auto promise = std::make_shared<std::promise<PlanResult>>();
   std::future<PlanResult> future = promise->get_future();
@@ -118,6 +133,13 @@ PlanService::PlanResult PlanService::create_plan(const User& user, std::string q
     }
   }
   return future.get();
+}
+
+std::shared_ptr<const PreparedJob> PlanService::find_rebuilt_plan(const JobIdentity& identity) {
+  Specification specification;
+  return specification.ParseFromString(identity.specification)
+             ? cache_.find_plan(specification.plan_key())
+             : nullptr;
 }
 
 void PlanService::rebuild_plan(const std::shared_ptr<const JobIdentity>& identity,
@@ -166,34 +188,70 @@ Status PlanService::check_files_retained(const QueryPlan& plan) {
 }
 
 void PlanService::join_threads() {
+  expiry_timer_.cancel();
   planning_threads_.join_threads();
   small_rebuilding_threads_.join_threads();
   large_rebuilding_threads_.join_threads();
   serving_threads_.stop();
 }
 
+std::shared_ptr<const PreparedJob> PlanService::find_recent_plan(
+    const User& user, const std::string& query_text, const PinnedVersions& pinned_versions) {
+  const auto recent = cache_.get_recent_plans().find_plan(query_text);
+  if (!recent ||
+      (!pinned_versions.empty() && pinned_versions != recent->job->get_plan().pinned_versions)) {
+    return nullptr;
+  }
+  const auto is_current = [&](const DatasetLookup& lookup) {
+    const auto record = data_.get_version_resolver().find_queried_version(
+        lookup.name, pinned_versions.empty() ? lookup.requested_version : lookup.version);
+    return record && record->version() == lookup.version &&
+           record->generation() == lookup.generation &&
+           data_.check_dataset_access(lookup.name, user);
+  };
+  return std::ranges::all_of(recent->lookups, is_current) ? recent->job : nullptr;
+}
+
 PlanService::PlanResult PlanService::plan_from_catalog(
     const User& user, const std::string& query_text, const PinnedVersions& pinned_versions,
     const InterruptionCheck& check_interruption) {
-  const auto resolve_dataset =
+  // True while the plan depends only on its text and on `lookups`.
+  bool is_reusable = pinned_versions.empty() && query_text.size() <= kMaxInlineQueryBytes;
+  std::vector<DatasetLookup> lookups;
+  PlanCatalog catalog;
+  catalog.resolve_dataset =
       [&](const std::string& name,
           std::optional<std::int64_t> version) -> Result<std::shared_ptr<const Dataset>> {
+    VersionResolver& resolver = data_.get_version_resolver();
+    const auto record = resolver.find_queried_version(name, version);
     // The error of a restricted dataset must not list its versions.
-    auto dataset = data_.resolve_dataset(name, version);
     NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(name, user));
-    return dataset;
+    NEARCUT_RETURN_IF_ERROR(record);
+    lookups.push_back({name, version, record->version(), record->generation()});
+    return resolver.load_version(*record);
   };
-  NEARCUT_ASSIGN_OR_RETURN(
-      auto plan,
-      planning_memory_.run_planner(query_text,
-                                   {resolve_dataset, resolve_filter_,
-                                    std::bind_front(&DataService::resolve_tag, &data_, user)},
-                                   pinned_versions, {user.name, check_interruption}));
-  const Specification specification = make_specification(*plan);
-  if (auto job = cache_.find_plan(specification.plan_key())) {
-    return job;
+  if (resolve_filter_) {
+    catalog.resolve_filter = [&](const std::string& name, std::optional<std::int64_t> version) {
+      is_reusable = false;
+      return resolve_filter_(name, version);
+    };
   }
-  return make_job(plan, specification, /*datasets=*/{});
+  catalog.resolve_tag = [&](const std::string& name, const std::string& tag) {
+    is_reusable = false;
+    return data_.resolve_tag(user, name, tag);
+  };
+  NEARCUT_ASSIGN_OR_RETURN(auto plan,
+                           planning_memory_.run_planner(query_text, catalog, pinned_versions,
+                                                        {user.name, check_interruption}));
+  const Specification specification = make_specification(*plan);
+  std::shared_ptr<const PreparedJob> job = cache_.find_plan(specification.plan_key());
+  if (!job) {
+    job = make_job(plan, specification, /*datasets=*/{});
+  }
+  if (is_reusable) {
+    cache_.retain_plan({.job = job, .query_text = query_text, .lookups = std::move(lookups)});
+  }
+  return job;
 }
 
 PlanService::PlanResult PlanService::plan_from_specification(
@@ -213,6 +271,8 @@ PlanService::PlanResult PlanService::plan_from_specification(
   const std::shared_ptr<PreparedJob> job = make_job(plan, specification, std::move(datasets));
   if (job->is_temporary) {
     cache_.keep_last_unpinned_plan(job);
+  } else if (!has_registered_filter(*plan)) {
+    cache_.retain_plan({.job = job});
   }
   return job;
 }

@@ -39,6 +39,9 @@ class PlanService {
                                        const PinnedVersions& pinned_versions,
                                        const InterruptionCheck& check_interruption);
 
+  /// Returns the plan of rebuild_plan() if this node has it, or null. Never blocks.
+  [[nodiscard]] std::shared_ptr<const PreparedJob> find_rebuilt_plan(const JobIdentity& identity);
+
   /// Derives the plan whose PreparedJob::specification is that of `identity`, unless `identity`
   /// loses its other owners first. Calls `on_planned` once, unless the service stops first. If the
   /// plan pool is full, the plan may be dropped when `on_planned` returns.
@@ -80,6 +83,9 @@ class PlanService {
     std::size_t unpinned_bytes = 0;
   };
 
+  /// Returns null unless plan_from_catalog() would return the same plan.
+  [[nodiscard]] std::shared_ptr<const PreparedJob> find_recent_plan(
+      const User& user, const std::string& query_text, const PinnedVersions& pinned_versions);
   [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
                                              const PinnedVersions& pinned_versions,
                                              const InterruptionCheck& check_interruption);
@@ -123,6 +129,7 @@ class PlanService {
   UserThreadPool large_rebuilding_threads_;
   /// These never wait for another node, so nodes that fetch from each other cannot deadlock.
   ThreadPool serving_threads_;
+  Timer expiry_timer_;
 };
 
 }  // namespace nearcut

@@ -11,6 +11,8 @@ struct Gateway : JobServices {
   using JobServices::JobServices;
 
   ClientLinkService client_links{context};
+  /// The queries that run_query() has refused before planning.
+  std::atomic<std::uint64_t> overload_refusal_count = 0;
 };
 
 /// Lets a job use the user, the connection and the reservation of an HTTP request.
@@ -31,11 +33,10 @@ class HttpJobClient final : public JobClient {
   HttpExchange& exchange_;
 };
 
-/// Calls run_job() for the sender of `exchange`.
-[[nodiscard]] inline QueryOutcome run_query(Gateway& gateway, HttpExchange& exchange,
-                                            QueryRequest request, ResultSink& sink) {
-  HttpJobClient client(exchange);
-  return run_job(gateway, client, std::move(request), sink);
-}
+/// Calls run_job() for the sender of `exchange`. While the queue of small queries is full, it
+/// refuses a new query of any class instead, because planning it would take processor time from
+/// that queue.
+[[nodiscard]] QueryOutcome run_query(Gateway& gateway, HttpExchange& exchange, QueryRequest request,
+                                     ResultSink& sink);
 
 }  // namespace nearcut

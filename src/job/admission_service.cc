@@ -56,6 +56,12 @@ bool AdmissionService::Registration::should_move() const {
   return observer.should_move && observer.reported_state == AdmissionState::queued;
 }
 
+void AdmissionService::Registration::set_client_bound(bool is_client_bound) {
+  const std::scoped_lock lock(service_.mutex_);
+  service_.controller_.set_client_bound(query_id_, is_client_bound, Clock::now());
+  service_.advance_controller();
+}
+
 AdmissionService::AdmissionService(NodeContext& context, bool is_small)
     : context_(context),
       is_small_(is_small),
@@ -86,7 +92,13 @@ void AdmissionService::start_ticks() {
 AdmissionLoad AdmissionService::get_load() const {
   const std::scoped_lock lock(mutex_);
   return {controller_.get_capacity(), controller_.get_running_count(),
-          controller_.get_waiting_count(), controller_.count_unclaimed_slots()};
+          controller_.get_waiting_count(), controller_.count_unclaimed_slots(),
+          controller_.get_client_bound_count()};
+}
+
+std::optional<AdmissionStatus> AdmissionService::check_overload(const User& user) const {
+  const std::scoped_lock lock(mutex_);
+  return controller_.check_overload(user.name);
 }
 
 QueryCounts AdmissionService::get_user_limits(const User& user) const {
@@ -133,11 +145,12 @@ Result<RpcResponse> AdmissionService::serve_quota_request(const IncomingMessage&
 }
 
 void AdmissionService::update_capacity() {
-  const AdmissionCapacity capacity =
+  AdmissionCapacity capacity =
       is_small_
           ? compute_small_query_capacity(context_.config)
           : compute_large_query_capacity(
                 context_.config, std::ssize(list_node_ids(context_.membership, NodeRole::compute)));
+  capacity.is_checked_before_planning = is_small_;
   const std::scoped_lock lock(mutex_);
   controller_.set_capacity(capacity);
   advance_controller();
@@ -184,10 +197,14 @@ void AdmissionService::advance_controller() {
       }
     }
   }
-  for (auto& [query_id, observer] : observers_) {
-    const AdmissionState state = controller_.get_status(query_id).state;
-    if (std::exchange(observer.reported_state, state) != state) {
-      observer.on_change(state);
+  for (const AdmissionController::QueryId query_id : controller_.take_changed_queries()) {
+    const auto entry = observers_.find(query_id);
+    if (entry == observers_.end()) {
+      continue;
+    }
+    const AdmissionState state = controller_.get_state(query_id);
+    if (std::exchange(entry->second.reported_state, state) != state) {
+      entry->second.on_change(state);
     }
   }
 }

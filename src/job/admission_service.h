@@ -14,6 +14,7 @@ struct AdmissionLoad {
   std::int64_t running_count = 0;
   std::int64_t queued_count = 0;
   std::int64_t unclaimed_slot_count = 0;
+  std::int64_t client_bound_count = 0;
 };
 
 /// Runs a gateway's AdmissionController for one size class. The quota table of a user's large
@@ -34,6 +35,8 @@ class AdmissionService {
     [[nodiscard]] AdmissionStatus get_status() const;
     /// Returns true if the query waits for a slot while another gateway has a free one.
     [[nodiscard]] bool should_move() const;
+    /// Calls AdmissionController::set_client_bound().
+    void set_client_bound(bool is_client_bound);
 
    private:
     AdmissionService& service_;
@@ -46,6 +49,8 @@ class AdmissionService {
   void stop_ticks() { timer_.cancel(); }
 
   [[nodiscard]] AdmissionLoad get_load() const;
+  /// Calls AdmissionController::check_overload().
+  [[nodiscard]] std::optional<AdmissionStatus> check_overload(const User& user) const;
 
  private:
   struct Observer {

@@ -8,9 +8,11 @@
 #include <algorithm>
 #include <atomic>
 #include <list>
+#include <set>
 
 #include "base/log.h"
 #include "base/thread.h"
+#include "net/descriptor_thread_pool.h"
 #include "net/http_router.h"
 
 namespace nearcut {
@@ -24,17 +26,25 @@ constexpr std::size_t kMaxRefusingCount = 16;
 /// A new connection has this long to send its request before another may replace it.
 constexpr std::chrono::seconds kFirstRequestTimeout{2};
 constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
+constexpr std::chrono::milliseconds kTimeoutCheckInterval{500};
 /// Lets a handler see the progress of a slow client, and bounds the kernel's copy of a response.
 constexpr int kMaxUnsentBytes = 512 * kKibibyte;
 
-class ThreadedHttpServer final : public HttpServer {
+class PooledHttpServer final : public HttpServer {
  public:
-  ThreadedHttpServer(HttpServerOptions options, Socket listener)
+  PooledHttpServer(HttpServerOptions options, Socket listener)
       : options_(std::move(options)),
         listener_(std::move(listener)),
         url_(fmt::format("{}://{}", options_.tls ? "https" : "http",
                          format_address(listener_.get_local_address()))) {}
-  ~ThreadedHttpServer() override { stop(); }
+  ~PooledHttpServer() override { stop(); }
+
+  Status start_threads() {
+    NEARCUT_ASSIGN_OR_RETURN(threads_, DescriptorThreadPool::create("http", [this](void* client) {
+                               serve_client(*static_cast<Client*>(client));
+                             }));
+    return {};
+  }
 
   void add_route(std::string_view method, std::string_view pattern,
                  std::optional<Role> required_role, HttpHandler handler) override {
@@ -72,28 +82,43 @@ class ThreadedHttpServer final : public HttpServer {
 
  private:
   struct Client {
+    Client(Socket accepted_socket, const HttpServerOptions& options, SpoolStore& spools)
+        : socket(std::move(accepted_socket)), session(socket, options, spools) {}
+
     Socket socket;
+    /// Belongs to the thread that serves the connection.
+    HttpSession session;
+    std::list<Client>::iterator position;
     /// From this time on a new connection may replace this one. Absent during a request.
     std::optional<Clock::time_point> idle_time;
+    /// The connection is closed unless its next header is complete by then.
+    Clock::time_point header_deadline;
     /// Whether the connection counts against the limit; others serve no request.
     bool is_admitted = false;
-    std::jthread thread;
     std::string user_name;
     TcpFlow flow{socket.get_descriptor()};
   };
-  using ClientIterator = std::list<Client>::iterator;
 
   std::size_t get_connection_limit() const {
     return options_.max_connection_count - options_.count_reserved_connections();
   }
 
   void accept_clients();
-  void add_client(Socket socket);
-  bool acquire_connection_slot();
+  /// Serves the requests that have arrived.
   void serve_client(Client& client);
   Status begin_request(Client& client);
   bool end_request(Client& client);
-  void remove_client(ClientIterator client);
+
+  // These require `mutex_`.
+  void add_client(Socket socket);
+  bool acquire_connection_slot();
+  /// Closes an idle connection. Its thread refuses a request that has just arrived.
+  void evict_client(Client& client);
+  void close_expired_connections();
+  void set_idle_time(Client& client, std::optional<Clock::time_point> idle_time);
+  /// Passes `client` to the next thread, or removes it after an error.
+  void watch_client(Client& client, int poll_events, bool is_new);
+  void remove_client(Client& client);
 
   const HttpServerOptions options_;
   SpoolStore spools_{options_.spool};
@@ -109,24 +134,28 @@ class ThreadedHttpServer final : public HttpServer {
   std::list<Client> clients_;
   std::size_t admitted_count_ = 0;
   bool is_stopping_ = false;
-  /// Each finishing thread joins the one that finished before it.
-  std::jthread finished_thread_;
+  /// The admitted connections without a request, by Client::idle_time.
+  std::set<std::pair<Clock::time_point, Client*>> idle_clients_;
+  Clock::time_point timeout_check_time_;
+  std::unique_ptr<DescriptorThreadPool> threads_;
   std::jthread accept_thread_;
 };
 
-void ThreadedHttpServer::accept_clients() {
+void PooledHttpServer::accept_clients() {
   set_thread_name("http-accept");
   while (true) {
-    if (!listener_.wait_for_events(POLLIN, std::chrono::hours(1))) {
-      continue;
-    }
+    const bool is_ready = listener_.wait_for_events(POLLIN, kTimeoutCheckInterval);
     std::unique_lock lock(mutex_);
-    state_changed_.wait(lock, [this] {
+    close_expired_connections();
+    const bool has_room = is_ready && state_changed_.wait_for(lock, kTimeoutCheckInterval, [this] {
       return is_stopping_ || clients_.size() < std::max(get_connection_limit(), admitted_count_) +
                                                    kMaxRefusingCount;
     });
     if (is_stopping_) {
       return;
+    }
+    if (!has_room) {
+      continue;
     }
     Result<std::optional<Socket>> socket = listener_.accept_connection(options_.tls);
     if (!socket) {
@@ -138,46 +167,73 @@ void ThreadedHttpServer::accept_clients() {
   }
 }
 
-void ThreadedHttpServer::add_client(Socket socket) {
+void PooledHttpServer::add_client(Socket socket) {
   socket.set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
-  const auto client = clients_.insert(
-      clients_.end(),
-      Client{std::move(socket), Clock::now() + kFirstRequestTimeout, acquire_connection_slot()});
-  try {
-    client->thread = std::jthread([this, client] {
-      set_thread_name("http");
-      serve_client(*client);
-      remove_client(client);
-    });
-  } catch (const std::system_error& error) {
-    log_warning("cannot start a thread for an HTTP connection: {}", error.what());
-    admitted_count_ -= client->is_admitted ? 1 : 0;
-    clients_.erase(client);
-  }
+  Client& client = clients_.emplace_back(std::move(socket), options_, spools_);
+  client.position = std::prev(clients_.end());
+  client.is_admitted = acquire_connection_slot();
+  const Clock::time_point now = Clock::now();
+  set_idle_time(client, now + kFirstRequestTimeout);
+  client.header_deadline =
+      now + (client.is_admitted ? options_.idle_timeout : kFirstRequestTimeout);
+  watch_client(client, POLLIN, /*is_new=*/true);
 }
 
-bool ThreadedHttpServer::acquire_connection_slot() {
+bool PooledHttpServer::acquire_connection_slot() {
   if (admitted_count_ < get_connection_limit()) {
     ++admitted_count_;
     return true;
   }
-  const auto get_idle_time = [](const Client& client) {
-    return client.is_admitted && client.idle_time ? *client.idle_time : Clock::time_point::max();
-  };
-  Client& longest_idle = *std::ranges::min_element(clients_, {}, get_idle_time);
-  if (get_idle_time(longest_idle) > Clock::now()) {
+  if (idle_clients_.empty() || idle_clients_.begin()->first > Clock::now()) {
     return false;
   }
-  longest_idle.is_admitted = false;
-  longest_idle.socket.shut_down(SHUT_RDWR);
+  evict_client(*idle_clients_.begin()->second);
+  ++admitted_count_;
   return true;
 }
 
-void ThreadedHttpServer::serve_client(Client& client) {
-  HttpSession session(client.socket, options_, spools_);
-  std::unique_lock lock(mutex_);
-  const auto header_timeout = client.is_admitted ? options_.idle_timeout : kFirstRequestTimeout;
-  lock.unlock();
+void PooledHttpServer::evict_client(Client& client) {
+  idle_clients_.erase({*client.idle_time, &client});
+  admitted_count_ -= std::exchange(client.is_admitted, false) ? 1 : 0;
+  client.socket.shut_down(SHUT_RDWR);
+}
+
+void PooledHttpServer::close_expired_connections() {
+  const Clock::time_point now = Clock::now();
+  if (now < timeout_check_time_) {
+    return;
+  }
+  timeout_check_time_ = now + kTimeoutCheckInterval;
+  for (Client& client : clients_) {
+    // After a stall of this process, a request may be waiting for its thread.
+    if (client.idle_time && client.header_deadline < now &&
+        !client.socket.wait_for_events(POLLIN, {})) {
+      evict_client(client);
+    }
+  }
+}
+
+void PooledHttpServer::set_idle_time(Client& client, std::optional<Clock::time_point> idle_time) {
+  if (client.idle_time) {
+    idle_clients_.erase({*client.idle_time, &client});
+  }
+  client.idle_time = idle_time;
+  if (idle_time && client.is_admitted) {
+    idle_clients_.emplace(*idle_time, &client);
+  }
+}
+
+void PooledHttpServer::watch_client(Client& client, int poll_events, bool is_new) {
+  if (const Status status =
+          threads_->watch_descriptor(client.socket.get_descriptor(), poll_events, &client, is_new);
+      !status) {
+    log_warning("closing an HTTP connection: {}", status.error().message);
+    remove_client(client);
+  }
+}
+
+void PooledHttpServer::serve_client(Client& client) {
+  HttpSession& session = client.session;
   const Authenticator authenticate = [&](std::string_view token) {
     Result<User> user = authenticator_(token);
     if (user && user->name != client.user_name) {
@@ -187,24 +243,32 @@ void ThreadedHttpServer::serve_client(Client& client) {
     return user;
   };
   while (true) {
-    Status status = session.read_request_header(header_timeout);
-    if (!status && status.error().code == ErrorCode::cancelled) {
+    const Result<int> awaited_events = session.read_request_header();
+    if (awaited_events && *awaited_events != 0) {
+      const std::lock_guard lock(mutex_);
+      watch_client(client, *awaited_events, /*is_new=*/false);
       return;
+    }
+    if (!awaited_events && awaited_events.error().code == ErrorCode::cancelled) {
+      break;
     }
     ++request_count_;
-    status = status.and_then([&] { return begin_request(client); }).and_then([&] {
-      return dispatch_request(routes_, authenticate, session);
-    });
+    Status status =
+        awaited_events.and_then([&](int) { return begin_request(client); }).and_then([&] {
+          return dispatch_request(routes_, authenticate, session);
+        });
     failed_request_count_ += status ? 0 : 1;
     if (!session.finish_exchange(std::move(status)) || !end_request(client)) {
-      return;
+      break;
     }
   }
+  const std::lock_guard lock(mutex_);
+  remove_client(client);
 }
 
-Status ThreadedHttpServer::begin_request(Client& client) {
+Status PooledHttpServer::begin_request(Client& client) {
   const std::lock_guard lock(mutex_);
-  client.idle_time.reset();
+  set_idle_time(client, std::nullopt);
   if (is_stopping_) {
     return make_error(ErrorCode::unavailable, "{} is stopping", url_);
   }
@@ -217,22 +281,21 @@ Status ThreadedHttpServer::begin_request(Client& client) {
 }
 
 /// Returns whether the connection stays open.
-bool ThreadedHttpServer::end_request(Client& client) {
+bool PooledHttpServer::end_request(Client& client) {
   const std::lock_guard lock(mutex_);
-  client.idle_time = Clock::now();
+  set_idle_time(client, Clock::now());
+  client.header_deadline = *client.idle_time + options_.idle_timeout;
   return client.is_admitted && !is_stopping_;
 }
 
-void ThreadedHttpServer::remove_client(ClientIterator client) {
-  std::jthread previous_thread;
-  const std::lock_guard lock(mutex_);
-  previous_thread = std::exchange(finished_thread_, std::move(client->thread));
-  admitted_count_ -= client->is_admitted ? 1 : 0;
-  clients_.erase(client);
+void PooledHttpServer::remove_client(Client& client) {
+  set_idle_time(client, std::nullopt);
+  admitted_count_ -= client.is_admitted ? 1 : 0;
+  clients_.erase(client.position);
   state_changed_.notify_all();
 }
 
-void ThreadedHttpServer::close_connections(std::chrono::milliseconds grace_period) {
+void PooledHttpServer::close_connections(std::chrono::milliseconds grace_period) {
   std::unique_lock lock(mutex_);
   is_stopping_ = true;
   state_changed_.notify_all();
@@ -248,19 +311,22 @@ void ThreadedHttpServer::close_connections(std::chrono::milliseconds grace_perio
   }
 }
 
-void ThreadedHttpServer::stop() {
+void PooledHttpServer::stop() {
   close_connections({});
   accept_thread_ = {};
   std::unique_lock lock(mutex_);
   state_changed_.wait(lock, [this] { return clients_.empty(); });
-  finished_thread_ = {};
+  lock.unlock();
+  threads_.reset();
 }
 
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::create(HttpServerOptions options) {
   NEARCUT_ASSIGN_OR_RETURN(Socket listener, Socket::listen_on(options.listen_address));
-  return std::make_unique<ThreadedHttpServer>(std::move(options), std::move(listener));
+  auto server = std::make_unique<PooledHttpServer>(std::move(options), std::move(listener));
+  NEARCUT_RETURN_IF_ERROR(server->start_threads());
+  return server;
 }
 
 }  // namespace nearcut

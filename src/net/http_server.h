@@ -20,7 +20,7 @@
 
 namespace nearcut {
 
-/// Runs on the connection's own thread and may block. An error or exception before the response has
+/// Runs on the request's own thread and may block. An error or exception before the response has
 /// started becomes a JSON error response. Success without a response gives status 204.
 using HttpHandler = std::function<Status(HttpExchange&)>;
 
@@ -57,7 +57,8 @@ struct HttpServerStatistics {
   std::uint64_t failed_request_count = 0;
 };
 
-/// An HTTP/1.1 server with a thread per connection.
+/// An HTTP/1.1 server. A connection has a thread only from the arrival of a request's header to the
+/// end of the response.
 class HttpServer {
  public:
   /// Binds the listen address.

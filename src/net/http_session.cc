@@ -54,32 +54,48 @@ Status check_memory_limit(std::string_view subject, std::size_t required_bytes,
 
 }  // namespace
 
-Status HttpSession::read_request_header(std::chrono::milliseconds timeout) {
+Result<int> HttpSession::read_request_header() {
   exchange_ = {.stall_timeout = options_.stall_timeout};
-  const Clock::time_point deadline = Clock::now() + timeout;
+  while (true) {
+    NEARCUT_ASSIGN_OR_RETURN(const bool is_complete, parse_request_header());
+    if (is_complete) {
+      return 0;
+    }
+    std::array<std::byte, kReadBufferBytes> buffer;
+    const Result<Transfer> transfer = socket_.read_some(buffer);
+    if (!transfer) {
+      return make_disconnection_error(transfer.error().message);
+    }
+    if (transfer->byte_count == 0) {
+      return transfer->awaited_events;
+    }
+    input_ += as_string_view({buffer.data(), transfer->byte_count});
+  }
+}
+
+Result<bool> HttpSession::parse_request_header() {
+  if (input_.empty()) {
+    return false;
+  }
   http::request_parser<http::empty_body> parser;
   parser.header_limit(kMaxRequestHeaderBytes);
   parser.body_limit(UINT64_MAX);
-  for (std::size_t header_bytes = 0; !parser.is_header_done();) {
-    boost::system::error_code error = http::error::need_more;
-    const std::size_t parsed_bytes =
-        input_.empty() ? 0 : parser.put(boost::asio::buffer(input_), error);
-    input_.erase(0, parsed_bytes);
-    // The parser applies its limit to each call, not to their sum.
-    header_bytes += parsed_bytes;
-    if (error == http::error::header_limit || header_bytes > kMaxRequestHeaderBytes) {
-      set_error_status(431);
-      return make_error(ErrorCode::invalid_argument, "the request header exceeds the limit of {}",
-                        format_byte_size(kMaxRequestHeaderBytes));
-    }
-    if (error == http::error::need_more) {
-      std::array<std::byte, kReadBufferBytes> buffer;
-      NEARCUT_ASSIGN_OR_RETURN(const std::size_t byte_count, read_some(buffer, deadline));
-      input_ += as_string_view({buffer.data(), byte_count});
-    } else if (error) {
-      return make_error(ErrorCode::invalid_argument, "malformed HTTP request: {}", error.message());
-    }
+  boost::system::error_code error;
+  const std::size_t parsed_bytes = parser.put(boost::asio::buffer(input_), error);
+  // The parser applies its limit to the request line and to the fields, not to their sum.
+  if (error == http::error::header_limit ||
+      (parser.is_header_done() ? parsed_bytes : input_.size()) > kMaxRequestHeaderBytes) {
+    set_error_status(431);
+    return make_error(ErrorCode::invalid_argument, "the request header exceeds the limit of {}",
+                      format_byte_size(kMaxRequestHeaderBytes));
   }
+  if (error == http::error::need_more) {
+    return false;
+  }
+  if (error) {
+    return make_error(ErrorCode::invalid_argument, "malformed HTTP request: {}", error.message());
+  }
+  input_.erase(0, parsed_bytes);
   if (parser.get().count(http::field::transfer_encoding) > 0) {
     set_error_status(411);
     return make_error(ErrorCode::invalid_argument,
@@ -95,7 +111,7 @@ Status HttpSession::read_request_header(std::chrono::milliseconds timeout) {
   exchange_.is_keep_alive = parser.keep_alive() && !exchange_.is_http_1_0;
   exchange_.is_continue_expected =
       to_lower_case(find_header("expect").value_or("")) == "100-continue";
-  return {};
+  return true;
 }
 
 std::string_view HttpSession::get_path() const {

@@ -23,8 +23,9 @@ class HttpSession final : public HttpExchange {
   HttpSession(Socket& socket, const HttpServerOptions& options, SpoolStore& spools)
       : socket_(socket), options_(options), spools_(spools) {}
 
-  /// Starts the next exchange. Returns ErrorCode::cancelled if no request arrives in time.
-  [[nodiscard]] Status read_request_header(std::chrono::milliseconds timeout);
+  /// Starts the next exchange and returns 0 if its header has arrived, and else the poll(2) events
+  /// to wait for. Never blocks. Returns ErrorCode::cancelled if the connection has ended.
+  [[nodiscard]] Result<int> read_request_header();
 
   /// Completes the response according to the handler's `status`. Returns whether the connection
   /// can carry another request.
@@ -97,6 +98,8 @@ class HttpSession final : public HttpExchange {
 
   Result<std::string> read_whole_body(std::size_t max_bytes,
                                       MemoryEstimator estimate_memory) override;
+  /// Returns false if `input_` has only a part of the header.
+  Result<bool> parse_request_header();
   Result<Spool> spool_body();
   Result<std::size_t> read_body_part(MutableByteSpan destination);
   Status reserve_body_memory(std::size_t byte_count);

@@ -364,6 +364,32 @@ TEST_F(HttpTest, HandlerSeesAClientThatTimedOut) {
   EXPECT_EQ(handler_outcome_.get_future().wait_for(60s), std::future_status::ready);
 }
 
+TEST_F(HttpTest, ConnectionWithoutACompleteHeaderHasNoThread) {
+  constexpr std::ptrdiff_t kConnectionCount = 200;
+  start_server(echo_body, {.idle_timeout = 1h});
+  std::vector<Socket> sockets;
+  std::generate_n(std::back_inserter(sockets), kConnectionCount,
+                  [this] { return send_text(request_start_); });
+  // Connections are accepted in order, and surplus threads end after a timeout.
+  ASSERT_EQ(post_request().value().status, 200);
+  const auto count_threads = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+  };
+  for (int index = 0; index < 600 && count_threads() >= kConnectionCount / 2; ++index) {
+    std::this_thread::sleep_for(100ms);
+  }
+
+  EXPECT_LT(count_threads(), kConnectionCount / 2);
+  ASSERT_TRUE(sockets[0].write_some(std::array{as_byte_span("\r\n")}));
+  EXPECT_TRUE(sockets[0].wait_for_events(POLLIN, 60s));
+}
+
+TEST_F(HttpTest, ClosesAConnectionWhoseHeaderStaysIncomplete) {
+  start_server(echo_body, {.idle_timeout = 10ms});
+
+  EXPECT_TRUE(send_text(request_start_).wait_for_events(POLLRDHUP, 60s));
+}
+
 TEST_F(HttpTest, AtTheLimitRefusesConnectionsWhileOthersAreBusy) {
   start_server(
       [this](HttpExchange& exchange) {

@@ -108,9 +108,13 @@ void QueryService::add_gateway_metrics() {
             [this] { return scheduler_.get_metrics().link.bytes_per_second.value_or(0); });
   MetricsRegistry& metrics = context_.metrics;
   for (const JobState state : kFinalJobStates) {
-    metrics.add_counter("nearcut_query_jobs_total", "Connections of jobs, by final state.",
-                        [this, state] { return gateway_->jobs.get_finished_count(state); },
-                        {{"state", std::string(get_job_state_name(state))}});
+    metrics.add_counter(
+        "nearcut_query_jobs_total", "Connections of jobs, by final state.",
+        [this, state] {
+          return gateway_->jobs.get_finished_count(state) +
+                 (state == JobState::refused ? gateway_->overload_refusal_count.load() : 0);
+        },
+        {{"state", std::string(get_job_state_name(state))}});
   }
   metrics.add_counter("nearcut_query_selected_bytes_total",
                       "Uncompressed bytes inside the boxes of completed queries.",

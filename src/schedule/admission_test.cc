@@ -51,7 +51,7 @@ class AdmissionTest : public ::testing::Test {
     exchange_quotas(handle.gateway_index);
   }
 
-  const AdmissionStatus& get_status(Handle handle) const {
+  AdmissionStatus get_status(Handle handle) const {
     return gateways_[handle.gateway_index].get_status(handle.query_id);
   }
 
@@ -282,6 +282,86 @@ TEST_F(AdmissionTest, KeepsLimitsAndFinishesEveryQueryWithDelayedGrants) {
     }
     ASSERT_LE(gateway.get_running_count(), 2);
   }
+}
+
+TEST_F(AdmissionTest, GivesEachWaitingQueryItsOwnPosition) {
+  set_capacity({.slot_count = 1, .queue_length = 100});
+  Handle running_query = add_query(0, {"first"});
+  std::mt19937 random(1);
+  std::vector<Handle> queries(40);
+  std::ranges::generate(queries, [&] {
+    return add_query(
+        0, {.user_name = std::to_string(random() % 7), .is_reconnect = random() % 4 == 0});
+  });
+
+  while (!queries.empty()) {
+    std::ranges::sort(queries, {}, [&](Handle query) { return get_status(query).queue_position; });
+    for (std::int64_t index = 0; index < std::ssize(queries); ++index) {
+      ASSERT_EQ(get_status(queries[index]).queue_position, index + 1);
+    }
+    remove_query(running_query);
+    const auto started =
+        std::ranges::find(queries, running, [&](Handle query) { return get_status(query).state; });
+    ASSERT_NE(started, queries.end());
+    running_query = *started;
+    queries.erase(started);
+  }
+}
+
+TEST_F(AdmissionTest, RefusesBeforePlanningWhileManyUsersFillTheQueue) {
+  set_capacity({.slot_count = 2, .queue_length = 2, .is_checked_before_planning = true});
+  std::vector<Handle> queries;
+  for (const char* name : {"a", "b", "c", "d"}) {
+    EXPECT_FALSE(gateways_[0].check_overload(name));
+    queries.push_back(add_query(0, {name}));
+  }
+
+  EXPECT_THAT(gateways_[0].check_overload("e").value_or(AdmissionStatus()).refusal_reason,
+              HasSubstr("queue is full"));
+  // This query passed the check earlier.
+  const Handle planned = add_query(0, {"f"});
+  EXPECT_EQ(get_status(planned).state, queued);
+
+  remove_query(planned);
+  remove_query(queries[0]);
+  EXPECT_FALSE(gateways_[0].check_overload("e"));
+}
+
+TEST_F(AdmissionTest, OneUserWhoFillsTheQueueCausesNoRefusalOfOthers) {
+  set_capacity({.slot_count = 2, .queue_length = 2, .is_checked_before_planning = true});
+  for (int index = 0; index < 4; ++index) {
+    add_query(0, {"busy"});
+  }
+
+  EXPECT_TRUE(gateways_[0].check_overload("busy"));
+  EXPECT_FALSE(gateways_[0].check_overload("other"));
+}
+
+TEST_F(AdmissionTest, ClientBoundQueryLeavesItsSlotAndItsUsersLimit) {
+  set_capacity({.slot_count = 1, .queue_length = 4, .client_bound_count = 4});
+  const AdmissionRequest request{"alice", {.running = 1, .accepted = 4}};
+  const auto set_client_bound = [&](Handle query, bool is_client_bound) {
+    gateways_[0].set_client_bound(query.query_id, is_client_bound, now_);
+    exchange_quotas(0);
+  };
+  const std::array queries = {add_query(0, request), add_query(0, request), add_query(0, request),
+                              add_query(0, request)};
+
+  set_client_bound(queries[0], true);
+  set_client_bound(queries[1], true);
+  EXPECT_EQ(get_status(queries[2]).state, running);
+  // The user has half of the capacity.
+  set_client_bound(queries[2], true);
+  EXPECT_EQ(gateways_[0].get_client_bound_count(), 2);
+
+  set_client_bound(queries[0], false);
+  remove_query(queries[2]);
+  EXPECT_EQ(get_status(queries[3]).state, queued);
+  remove_query(queries[0]);
+  EXPECT_EQ(get_status(queries[3]).state, running);
+  remove_query(queries[1]);
+  EXPECT_EQ(gateways_[0].get_client_bound_count(), 0);
+  EXPECT_EQ(gateways_[0].get_running_count(), 1);
 }
 
 }  // namespace
