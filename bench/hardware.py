@@ -30,6 +30,12 @@ def measure_parallel_rate(
         return byte_count / 1e9 / measure_seconds(lambda: list(executor.map(function, items)))
 
 
+def build_native_benchmark(name: str, build_directory: Path = NEARCUT_BINARY.parent.parent) -> Path:
+    command = ["cmake", "--build", str(build_directory), "--target", name]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    return build_directory / "bin" / name
+
+
 def run_native_benchmark(
     name: str,
     *arguments: object,
@@ -37,9 +43,7 @@ def run_native_benchmark(
     build_directory: Path = NEARCUT_BINARY.parent.parent,
 ) -> list[JsonObject]:
     """Builds a program of bench/native, runs copies of it at once and returns their figures."""
-    build_command = ["cmake", "--build", str(build_directory), "--target", name]
-    subprocess.run(build_command, check=True, stdout=subprocess.DEVNULL)
-    command = [str(build_directory / "bin" / name), *map(str, arguments)]
+    command = [str(build_native_benchmark(name, build_directory)), *map(str, arguments)]
     with ThreadPoolExecutor(copy_count) as executor:
         outputs = executor.map(subprocess.check_output, [command] * copy_count)
         return [json.loads(output.splitlines()[-1]) for output in outputs]

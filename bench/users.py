@@ -22,11 +22,21 @@ def add_user(cluster: Cluster, user_name: str) -> ClientConfig:
     return dataclasses.replace(load_config(cluster.config_path), token=token)
 
 
-def add_users(cluster: Cluster, user_count: int) -> list[ClientConfig]:
+def add_users(cluster: Cluster, user_count: int, first_index: int = 0) -> list[ClientConfig]:
+    names = [f"user{index}" for index in range(first_index, user_count)]
     with ThreadPoolExecutor(4) as executor:
-        return list(
-            executor.map(lambda index: add_user(cluster, f"user{index}"), range(user_count))
-        )
+        return list(executor.map(lambda name: add_user(cluster, name), names))
+
+
+def load_users(cluster: Cluster, user_count: int) -> list[ClientConfig]:
+    """Adds those of the users that earlier calls for the cluster have not added."""
+    path = cluster.directory / "full-size-tokens.json"
+    tokens = json.loads(path.read_text()) if path.exists() else []
+    tokens += [user.token for user in add_users(cluster, user_count, first_index=len(tokens))]
+    path.touch(0o600)
+    path.write_text(json.dumps(tokens))
+    root = load_config(cluster.config_path)
+    return [dataclasses.replace(root, token=token) for token in tokens[:user_count]]
 
 
 def connect_user(config: ClientConfig, gateway_index: int | None = None) -> nearcut.Client:

@@ -13,3 +13,7 @@ target_link_libraries(catalog_benchmark PRIVATE nearcut_node)
 
 add_executable(planning_benchmark EXCLUDE_FROM_ALL planning.cc)
 target_link_libraries(planning_benchmark PRIVATE nearcut_plan)
+
+find_package(Boost 1.81 REQUIRED)
+add_executable(open_loop_benchmark EXCLUDE_FROM_ALL open_loop.cc)
+target_link_libraries(open_loop_benchmark PRIVATE nearcut_result Boost::headers)
