@@ -15,8 +15,6 @@ constexpr std::size_t kMaxEntryBytes = 64 * kMebibyte;
 constexpr std::chrono::seconds kWriteDelay{2};
 constexpr std::size_t kMaxUnwrittenBytes = 32 * kMebibyte;
 constexpr std::size_t kUnwrittenShareDivisor = 8;
-/// A running job replaces most of its checkpoints sooner.
-constexpr std::chrono::milliseconds kCheckpointWriteDelay{200};
 
 std::shared_ptr<const Block> attach_reservation(std::shared_ptr<const Block> bytes,
                                                 Reservation reservation) {
@@ -96,6 +94,18 @@ std::shared_ptr<const Block> LocalPartialStore::read_entry(const PartialKey& key
   }
   hit_count_ += bytes ? 1 : 0;
   return bytes;
+}
+
+std::optional<Block> LocalPartialStore::copy_entry(const PartialKey& key) {
+  if (const auto bytes = memory_.find_entry(key, /*is_read=*/false)) {
+    return copy_to_block(bytes->get_bytes());
+  }
+  for (PartialPacks& disk : disks_) {
+    if (std::optional<Block> bytes = disk.read_entry(key)) {
+      return bytes;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Reservation> LocalPartialStore::try_reserve_memory(std::size_t byte_count) {
@@ -227,17 +237,13 @@ Status LocalPartialStore::write_due_entries(bool should_flush) {
   const auto now = PartialMemory::Clock::now();
   std::map<std::pair<PackHeader, std::uint64_t>, std::vector<UnwrittenEntry>> batches;
   for (UnwrittenEntry& entry : memory_.list_unwritten_entries()) {
-    const bool is_checkpoint = entry.info.is_checkpoint;
-    if (!is_checkpoint || should_flush || now - entry.insertion_time > kCheckpointWriteDelay) {
-      const PackHeader header{entry.info.dataset_uuids,
-                              is_checkpoint ? std::optional(entry.key.group) : std::nullopt};
-      batches[{header, entry.info.locality_id}].push_back(std::move(entry));
-    }
+    const PackHeader header{entry.info.dataset_uuids, entry.info.is_checkpoint};
+    batches[{header, entry.info.locality_id}].push_back(std::move(entry));
   }
   Status status;
   for (auto& [batch_key, entries] : batches) {
     std::ranges::sort(entries, {}, &UnwrittenEntry::insertion_time);
-    if (should_flush || is_full || batch_key.first.checkpoint_group ||
+    if (should_flush || is_full || batch_key.first.has_checkpoints ||
         now - entries.back().insertion_time > kWriteDelay) {
       const Status batch_status = write_adjacent_entries(batch_key.first, std::move(entries));
       status = status ? batch_status : status;
@@ -281,7 +287,7 @@ Status LocalPartialStore::write_adjacent_entries(const PackHeader& header,
       if (!status) {
         memory_.defer_write(entry.key);
       }
-    } else if (header.checkpoint_group && !memory_.find_entry(entry.key, /*is_read=*/false)) {
+    } else if (header.has_checkpoints && !memory_.find_entry(entry.key, /*is_read=*/false)) {
       disk->remove_entry(entry.key);  // Its job has discarded it during the write.
     } else {
       memory_.mark_written(entry.key);

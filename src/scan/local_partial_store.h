@@ -36,6 +36,8 @@ class LocalPartialStore : public PartialStore {
   void write_entry(const PartialKey& key, Block bytes, EntryInfo info) override;
 
   [[nodiscard]] std::optional<std::size_t> find_entry_bytes(const PartialKey& key);
+  /// Like read_entry(), but in memory that the caller has reserved.
+  [[nodiscard]] std::optional<Block> copy_entry(const PartialKey& key);
   /// Like write_entry(), for bytes that the caller keeps too.
   void write_shared_entry(const PartialKey& key, std::shared_ptr<const Block> bytes,
                           EntryInfo info);

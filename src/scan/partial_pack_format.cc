@@ -26,8 +26,7 @@ std::uint32_t compute_entry_checksum(const PartialKey& key, ByteSpan bytes) {
 std::string encode_pack_header(const PackHeader& header) {
   BinaryEncoder encoder;
   encoder.write_text(kMagic);
-  encoder.write_number<std::uint8_t>(header.checkpoint_group ? 1 : 0);
-  encoder.write_number<PartialGroup>(header.checkpoint_group.value_or(PartialGroup()));
+  encoder.write_number<std::uint8_t>(header.has_checkpoints ? 1 : 0);
   encoder.write_number<std::uint16_t>(header.dataset_uuids.size());
   for (const std::string& uuid : header.dataset_uuids) {
     encoder.write_text(uuid);
@@ -52,9 +51,7 @@ std::optional<PackIndex> decode_pack_index(ByteSpan bytes) {
     return std::nullopt;
   }
   PackIndex index;
-  const bool has_checkpoints = decoder.read_number<std::uint8_t>() != 0;
-  const auto group = decoder.read_number<PartialGroup>();
-  index.header.checkpoint_group = has_checkpoints ? std::optional(group) : std::nullopt;
+  index.header.has_checkpoints = decoder.read_number<std::uint8_t>() != 0;
   index.header.dataset_uuids.resize(decoder.read_number<std::uint16_t>());
   for (std::string& uuid : index.header.dataset_uuids) {
     uuid = decoder.read_text();

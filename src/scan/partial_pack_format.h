@@ -18,8 +18,7 @@ inline constexpr std::size_t kPackRecordBytes = 96;
 struct PackHeader {
   /// Sorted.
   std::vector<std::string> dataset_uuids;
-  /// The group of a job's checkpoints.
-  std::optional<PartialGroup> checkpoint_group;
+  bool has_checkpoints = false;
 
   auto operator<=>(const PackHeader&) const = default;
 };

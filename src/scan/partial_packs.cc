@@ -133,7 +133,7 @@ PartialPacks::Statistics PartialPacks::get_statistics() const {
   statistics.is_loaded |= !disk_.is_healthy();
   for (const Pack& pack : packs_) {
     statistics.used_bytes += pack.get_file_bytes();
-    statistics.checkpoint_bytes += pack.header.checkpoint_group ? pack.get_file_bytes() : 0;
+    statistics.checkpoint_bytes += pack.header.has_checkpoints ? pack.get_file_bytes() : 0;
   }
   return statistics;
 }
@@ -196,7 +196,9 @@ Status PartialPacks::maintain_packs(const Limits& limits, bool should_sync) {
     return {};
   }
   NEARCUT_RETURN_IF_ERROR(load_packs());
-  NEARCUT_RETURN_IF_ERROR(evict_packs(limits));
+  if (should_sync || std::chrono::steady_clock::now() >= next_eviction_time_) {
+    NEARCUT_RETURN_IF_ERROR(evict_packs(limits));
+  }
   for (Pack& pack : packs_) {
     NEARCUT_RETURN_IF_ERROR(save_changes(pack, should_sync));
   }
@@ -308,7 +310,7 @@ Status PartialPacks::append_to_index(Pack& pack, std::string bytes) {
   NEARCUT_RETURN_IF_ERROR(disk_.run_request(DiskAccess::write, write_bytes));
   pack.sync_time =
       pack.sync_time.value_or(std::chrono::steady_clock::now() +
-                              (pack.header.checkpoint_group ? kCheckpointSyncDelay : kSyncDelay));
+                              (pack.header.has_checkpoints ? kCheckpointSyncDelay : kSyncDelay));
   const std::scoped_lock lock(mutex_);
   pack.index_bytes += byte_count;
   return {};
@@ -343,21 +345,20 @@ Status PartialPacks::save_changes(Pack& pack, bool should_sync) {
     return {};
   }
   pack.sync_time.reset();
-  return disk_.run_request(
-      DiskAccess::sync,
-      [path = pack.path, directory = directory_, root = disk_.get_path()]() -> Status {
-        for (const std::string& file_path : {get_data_path(path), get_index_path(path)}) {
-          NEARCUT_RETURN_IF_ERROR(File::open(file_path, O_RDONLY).and_then(&File::sync));
-        }
-        return sync_directory(directory).and_then([&] { return sync_directory(root); });
-      });
+  std::vector<std::string> paths = {get_data_path(pack.path), get_index_path(pack.path)};
+  if (!std::exchange(pack.has_synced_names, true)) {
+    paths.insert(paths.end(), {directory_, disk_.get_path()});
+  }
+  return disk_.run_request(DiskAccess::sync, [paths = std::move(paths)]() -> Status {
+    for (const std::string& path : paths) {
+      NEARCUT_RETURN_IF_ERROR(File::open(path, O_RDONLY).and_then(&File::sync));
+    }
+    return {};
+  });
 }
 
 Status PartialPacks::evict_packs(const Limits& limits) {
   const auto start_time = std::chrono::steady_clock::now();
-  if (start_time < next_eviction_time_) {
-    return {};
-  }
   const std::chrono::nanoseconds start_cpu_time = get_thread_cpu_time();
   const DiskUsage usage = disk_.get_directory().get_usage();
   const std::uint64_t used_bytes = get_statistics().used_bytes;
@@ -374,7 +375,7 @@ Status PartialPacks::evict_packs(const Limits& limits) {
     const std::scoped_lock lock(mutex_);
     const Clock::time_point expiry_time = Clock::now() - limits.checkpoint_retention;
     for (const Pack& pack : packs_) {
-      if (pack.entries.empty() || (pack.header.checkpoint_group && pack.use_time < expiry_time)) {
+      if (pack.entries.empty() || (pack.header.has_checkpoints && pack.use_time < expiry_time)) {
         evicted_packs.insert(&pack);
       }
     }
@@ -451,7 +452,7 @@ EvictionPlan PartialPacks::select_evicted_packs(const std::function<double(const
       packs.push_back(&pack);
       candidates.push_back({get_cost(pack), pack.entry_saved_bytes, pack.read_saved_bytes,
                             std::max(now - pack.use_time, Clock::duration()),
-                            pack.header.checkpoint_group.has_value()});
+                            pack.header.has_checkpoints});
     }
   }
   EvictionPlan plan = plan_eviction(candidates, limit);

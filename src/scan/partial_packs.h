@@ -72,7 +72,7 @@ class PartialPacks {
   [[nodiscard]] Status write_entries(const PackHeader& header, std::span<const NewEntry> entries,
                                      const EntrySource& find_bytes);
   /// Loads some earlier packs, evicts, and saves the changes of the index. With `should_sync`, it
-  /// does not wait for the next sync to be due.
+  /// does not wait for the next eviction or sync to be due.
   [[nodiscard]] Status maintain_packs(const Limits& limits, bool should_sync);
   [[nodiscard]] Status remove_dataset(const std::string& dataset_uuid);
 
@@ -105,6 +105,7 @@ class PartialPacks {
     std::optional<DiskFile> data_file;
     Clock::time_point saved_use_time;
     bool has_saved_read = false;
+    bool has_synced_names = false;
     std::optional<std::chrono::steady_clock::time_point> sync_time;
 
     [[nodiscard]] std::uint64_t get_file_bytes() const { return data_bytes + index_bytes; }

@@ -107,6 +107,9 @@ ChainProfile build_chain_profile(const QueryPlan& plan) {
   profile.segment_counts = {std::ssize(tiling.time_edges) - 1, tiling.levels.size(),
                             std::ssize(tiling.lat_edges) - 1, std::ssize(tiling.lon_edges) - 1};
   profile.has_edge_partials = plan.has_edge_partials;
+  for (const Source& source : plan.sources) {
+    profile.dataset_uuids.push_back(source.scan.dataset->uuid);
+  }
   return profile;
 }
 

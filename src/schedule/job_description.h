@@ -38,6 +38,8 @@ struct ChainProfile {
   double segment_chunk_bytes = 0;
   /// The number of result segments along each axis. Their tile indices are in row-major order.
   AxisValues segment_counts{};
+  /// Those of all sources.
+  std::vector<std::string> dataset_uuids;
   /// False if JobDescription::list_edge_tasks() is always empty.
   bool has_edge_partials = false;
 
