@@ -73,7 +73,13 @@ class Cluster:
     ) -> None:
         self.directory = directory
         self.config_path = directory / "cluster.json"
-        self.environment = {**os.environ, **environment, "NEARCUT_CONFIG": str(self.config_path)}
+        self.environment = {
+            # A repeated query of a test or a benchmark must scan again. 0.2.0 ignores the variable.
+            "NEARCUT_DEFAULT_CACHE": "false",
+            **os.environ,
+            **environment,
+            "NEARCUT_CONFIG": str(self.config_path),
+        }
         self.command_prefix: list[str] = []
         self.binary = NEARCUT_BINARY
         self._up_arguments = up_arguments
@@ -188,14 +194,16 @@ def start_cluster(
 ) -> Iterator[Cluster]:
     """Runs a cluster in `kept_directory` or a temporary one. `settings` override node configs.
 
-    `uses_cache` is the default of each query's `cache`. It is false, so that a repeated query of a
-    benchmark or a fault test scans again. The nodes get it as a variable that 0.2.0 ignores.
+    `uses_cache` makes `"cache": true` the default of its queries, as it is outside the harness.
     """
     directory = kept_directory or Path(tempfile.mkdtemp(prefix="nearcut-"))
     up_arguments = ["--storage", storage_count, "--compute", compute_count, "--memory", memory]
     for key, value in (settings or {}).items():
         up_arguments += ["--set", f"{key}={value}"]
-    environment = {"NEARCUT_DEFAULT_CACHE": json.dumps(uses_cache), **(environment or {})}
+    environment = {
+        **({"NEARCUT_DEFAULT_CACHE": "true"} if uses_cache else {}),
+        **(environment or {}),
+    }
     cluster = Cluster(directory, [*up_arguments, *arguments], environment)
     cluster.binary = binary
     try:

@@ -35,7 +35,7 @@ def private_cluster():
 @pytest.fixture(scope="session")
 def cluster():
     """A cluster that tests share. A test that injects faults starts its own."""
-    with start_cluster(uses_cache=True) as running_cluster:
+    with start_cluster() as running_cluster:
         yield running_cluster
         assert len(running_cluster.get_peak_memory()) == 5, "a node of the shared cluster exited"
 

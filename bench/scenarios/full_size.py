@@ -65,6 +65,7 @@ LOCAL_HOST_MEMORY_BYTES = 1280 * 2**20
 SUMMED_STATISTICS = (
     "selected_bytes",
     "read_bytes",
+    "cached_bytes",
     "network_bytes",
     "result_bytes",
     "transferred_bytes",
@@ -122,7 +123,7 @@ def describe_answers(answers: list[SampledAnswer]) -> JsonObject:
             (entry.get("connection_count", 1) for entry in statistics), default=0
         ),
         "checksum": f"{sum(answer.checksum for answer in answers) % 2**32:08x}",
-    } | {key: sum(entry[key] for entry in statistics) for key in SUMMED_STATISTICS}
+    } | {key: sum(entry.get(key, 0) for entry in statistics) for key in SUMMED_STATISTICS}
 
 
 class LoadRunner:
@@ -140,7 +141,8 @@ class LoadRunner:
     def _estimate_scan_bytes(self) -> float:
         """Extrapolates from the first days. A hedged task reads twice, so the least run counts."""
         days = range(min(SEGMENT_DAY_COUNT, self._day_count))
-        runs = [run_query(self._client, make_main_job(days)) for _ in range(PROBE_COUNT)]
+        query = make_main_job(days) | {"cache": False}
+        runs = [run_query(self._client, query) for _ in range(PROBE_COUNT)]
         return min(run.statistics["read_bytes"] for run in runs) * self._day_count / len(days)
 
     def _load_users(self) -> list[ClientConfig]:
@@ -186,7 +188,13 @@ class LoadRunner:
         """Runs the loads at the same time, each in its share of the client processes."""
         start_time = time.monotonic() + START_DELAY_SECONDS
         start_unix_time = time.time() + START_DELAY_SECONDS
-        submissions = {load: self._draw_submissions(load) for load in loads}
+        submissions = {
+            load: [
+                (user, query | {"cache": self._arguments.cache}, offset)
+                for user, query, offset in self._draw_submissions(load)
+            ]
+            for load in loads
+        }
         process_count = max(CLIENT_PROCESS_COUNT // len(loads), 1)
         futures = {
             load: self._submit_load(load, items, start_time, process_count)
@@ -230,6 +238,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--loads", nargs="+", default=DEFAULT_LOADS)
     parser.add_argument("--deployed", action="store_true")
+    parser.add_argument("--cache", action="store_true", help="reuse work; repeat a load to see it")
     parser.add_argument("--native-client", type=Path, help="the built target `stream_benchmark`")
     parser.add_argument("--days", type=int, default=512, help="of the local dataset")
     parser.add_argument("--resolution", type=float, default=0.05, help="of the local dataset")

@@ -13,11 +13,25 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <cstring>
 #include <vector>
 
+#include "base/digest.h"
 #include "base/log.h"
 
 namespace nearcut {
+namespace {
+
+std::array<unsigned char, SHA256_DIGEST_LENGTH> compute_sha256_bytes(ByteSpan bytes) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, bytes.data(), bytes.size());
+  SHA256_Final(digest.data(), &context);
+  return digest;
+}
+
+}  // namespace
 
 std::uint32_t compute_crc32c(ByteSpan bytes, std::uint32_t previous_crc) {
   std::uint32_t state = ~previous_crc;
@@ -32,12 +46,13 @@ std::uint32_t compute_crc32c(ByteSpan bytes, std::uint32_t previous_crc) {
 }
 
 std::string compute_sha256(ByteSpan bytes) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256_CTX context;
-  SHA256_Init(&context);
-  SHA256_Update(&context, bytes.data(), bytes.size());
-  SHA256_Final(digest.data(), &context);
-  return fmt::format("{:02x}", fmt::join(digest, ""));
+  return fmt::format("{:02x}", fmt::join(compute_sha256_bytes(bytes), ""));
+}
+
+Digest compute_digest(ByteSpan bytes) {
+  Digest digest{};
+  std::memcpy(digest.data(), compute_sha256_bytes(bytes).data(), digest.size());
+  return digest;
 }
 
 std::string generate_random_hex(std::size_t byte_count) {

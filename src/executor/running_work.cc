@@ -7,9 +7,10 @@
 #include "executor/input_probe.h"
 #include "executor/unpinned_job.h"
 #include "executor/unreadable_segments.h"
+#include "plan/packed_partial.h"
+#include "plan/reuse/work_reuse.h"
 #include "plan/shared_work.h"
 #include "result/compressed_buffer.h"
-#include "schedule/packed_partial.h"
 
 namespace nearcut {
 namespace {
@@ -58,6 +59,10 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
           Block partial, unpack_partial(root_partial_->get_bytes(),
                                         plan.get_partial_bytes(request.work.task.segment_id)));
       root_partial_ = std::make_shared<Block>(std::move(partial));
+    }
+    // A shared scan does this before it starts its members.
+    if (scan_member_ == nullptr) {
+      locate_work_entries(plan, request.work, find_partial_store());
     }
     NEARCUT_ASSIGN_OR_RETURN(statistics, run_shared_work(plan, request.work, *this, scan_member_));
     throttle_cpu(/*min_cpu_time=*/{});

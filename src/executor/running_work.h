@@ -44,6 +44,7 @@ class RunningWork final : private WorkEnvironment {
  private:
   Result<std::unique_ptr<RegionReader>> create_reader(const ScanRequest& scan) override;
   bool has_compressed_chunks() const override { return true; }
+  PartialStore* find_partial_store() override { return resources_.data.find_partial_store(); }
   Result<Block> read_frame() override;
   Result<std::shared_ptr<const Block>> read_root_partial() override {
     return std::move(root_partial_);

@@ -4,25 +4,27 @@
 
 #include "disk/disk_client.h"
 #include "grid/time_segments.h"
+#include "plan/reuse/work_reuse.h"
 #include "plan/sources.h"
-#include "plan/work_regions.h"
 #include "scan/segment_load.h"
 
 namespace nearcut {
 namespace {
 
-void add_task_input(const QueryPlan& plan, TaskId task, SegmentLoad& load) {
+void add_task_input(const QueryPlan& plan, const Work& work, PartialStore* partial_store,
+                    SegmentLoad& load) {
+  locate_work_entries(plan, work, partial_store);
   const Source& source = plan.sources.front();
   const Dataset& dataset = *source.scan.dataset;
-  SegmentPosition position = plan.describe_task(task).primary_segment;
+  SegmentPosition position = plan.describe_task(work.task).primary_segment;
   const std::vector<TimeSegment> segments = list_time_segments(
       dataset, find_run_time(dataset, get_segment_region(dataset, position).time.begin));
-  get_task_pipeline(plan, task).visit_source_regions([&](const Region& region) {
+  for (const Region& region : list_uncached_regions(plan, work, partial_store)) {
     for (const TimeSegment& segment : segments) {
       position.time = segment.position;
       load.add_region(source.scan, position, to_dataset_region(source, region));
     }
-  });
+  }
 }
 
 }  // namespace
@@ -42,7 +44,7 @@ void ScanPrefetcher::prefetch_scan(const ScanKey& key, const std::vector<WorkReq
     for (const WorkRequest& request : std::exchange(requests, {})) {
       // Only running work has memory for the plan of an UnpinnedJob.
       if (const auto* job = dynamic_cast<const PlannedJob*>(request.description.get())) {
-        add_task_input(job->get_plan(), request.work.task, load);
+        add_task_input(job->get_plan(), request.work, data_.find_partial_store(), load);
       }
     }
     exchange_thread_observer(this);

@@ -5,6 +5,7 @@
 #include "disk/disk_client.h"
 #include "executor/exceptions.h"
 #include "executor/unpinned_job.h"
+#include "plan/reuse/work_reuse.h"
 
 namespace nearcut {
 namespace {
@@ -53,28 +54,33 @@ void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
   ThreadPool& threads =
       get_large_work_threads(std::ranges::all_of(requests, &WorkRequest::is_link_bound));
   std::vector<ScanWork> members;
-  for (WorkRequest& request : requests) {
+  for (const WorkRequest& request : requests) {
     const WorkId work_id = request.work_id;
     RunningWork& work = add_work(work_id, *request.identity, /*is_urgent=*/false);
-    members.push_back(
-        work.make_scan_work(std::move(request), *permit,
-                            std::bind_front(&WorkExecutor::report_outcome, this, work_id)));
+    members.push_back(work.make_scan_work(
+        request, *permit, std::bind_front(&WorkExecutor::report_outcome, this, work_id)));
   }
-  threads.post(
-      [&threads, client, permit = std::move(permit), members = std::move(members)]() mutable {
-        const DiskClientScope disk_client(client);
-        const auto start_thread = [&threads, client](std::function<void()> function) {
-          threads.post([client, function = std::move(function)] {
-            const DiskClientScope detached_client(client);
-            function();
-          });
-        };
-        SharedScan scan({.start_thread = start_thread}, *permit);
-        for (ScanWork& member : members) {
-          scan.add_member(std::move(member));
-        }
-        scan.run_members();
+  threads.post([&threads, client, permit = std::move(permit), members = std::move(members),
+                requests = std::move(requests),
+                store = resources_.data.find_partial_store()]() mutable {
+    const DiskClientScope disk_client(client);
+    for (const WorkRequest& request : std::exchange(requests, {})) {
+      if (const auto* job = dynamic_cast<const PlannedJob*>(request.description.get())) {
+        locate_work_entries(job->get_plan(), request.work, store);
+      }
+    }
+    const auto start_thread = [&threads, client](std::function<void()> function) {
+      threads.post([client, function = std::move(function)] {
+        const DiskClientScope detached_client(client);
+        function();
       });
+    };
+    SharedScan scan({.start_thread = start_thread}, *permit);
+    for (ScanWork& member : members) {
+      scan.add_member(std::move(member));
+    }
+    scan.run_members();
+  });
 }
 
 ThreadPool& WorkExecutor::get_large_work_threads(bool is_link_bound) {

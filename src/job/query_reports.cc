@@ -140,6 +140,8 @@ std::string format_job_statistics(const QueryPlan& plan, const JobStatistics& st
                       {"read_bytes", statistics.read_bytes},
                       {"decompressed_bytes", statistics.decompressed_bytes},
                       {"shared_bytes", statistics.shared_bytes},
+                      // Halos and repeated tasks count more than once.
+                      {"cached_bytes", std::min(statistics.cached_bytes, plan.selected_bytes)},
                       {"network_bytes", statistics.network_bytes},
                       {"result_bytes", delivery.result_bytes},
                       {"elapsed_seconds", delivery.elapsed_seconds},

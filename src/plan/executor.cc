@@ -9,6 +9,7 @@
 #include "plan/fused_source.h"
 #include "plan/fusion.h"
 #include "plan/result_encoder.h"
+#include "plan/reuse/work_reuse.h"
 #include "plan/segment_source.h"
 #include "plan/shared_work.h"
 #include "plan/sources.h"
@@ -275,6 +276,7 @@ class WorkRunner {
   }
 
   Result<WorkStatistics> run() {
+    find_reusable_work();
     switch (work_.output) {
       case WorkOutput::cut_stream:
         NEARCUT_RETURN_IF_ERROR(write_cut_stream());
@@ -286,6 +288,10 @@ class WorkRunner {
         NEARCUT_RETURN_IF_ERROR(write_result());
         break;
     }
+    if (reuse_) {
+      reuse_->add_statistics(statistics_.stages);
+      statistics_.cached_bytes = reuse_->get_cached_bytes();
+    }
     if (is_fused_) {
       derive_fused_statistics(plan_, statistics_.stages);
     }
@@ -293,6 +299,19 @@ class WorkRunner {
   }
 
  private:
+  void find_reusable_work() {
+    PartialStore* const store = environment_.find_partial_store();
+    if (store == nullptr || !can_reuse_work(plan_, work_)) {
+      return;
+    }
+    const Pipeline task = get_task_pipeline(plan_, work_.task);
+    reuse_.emplace(plan_, work_, (is_fused_ ? fuse_pipeline(plan_, task) : task).stages, *store,
+                   LookupMode::load_entries);
+    if (work_.output != WorkOutput::cut_stream) {
+      pipeline_ = reuse_->rewrite_pipeline(std::move(pipeline_));
+    }
+  }
+
   /// Attaches the statistics, and drops the stages that the source replaces.
   void prepare_pipeline(Pipeline& pipeline) {
     pipeline.statistics =
@@ -315,7 +334,8 @@ class WorkRunner {
   /// Returns the result of `consume(BufferSource&)`, which runs the work's stages.
   template <typename Consumer>
   auto run_with_source(const Consumer& consume) {
-    const Pipeline input_pipeline = get_input_pipeline(plan_, work_, pipeline_);
+    const Pipeline input_pipeline =
+        reuse_ ? reuse_->get_task_pipeline() : get_input_pipeline(plan_, work_, pipeline_);
     if (is_fused_) {
       if (member_ != nullptr) {
         member_->set_needs_frames();
@@ -389,6 +409,9 @@ class WorkRunner {
       if (status) {
         Pipeline producer = get_producer_pipeline(plan_, work_, region);
         prepare_pipeline(producer);
+        if (reuse_) {
+          producer = reuse_->rewrite_pipeline(std::move(producer));
+        }
         status = producer.run(source, sink, yield_cpu_);
       }
     });
@@ -440,6 +463,7 @@ class WorkRunner {
   WorkEnvironment& environment_;
   ScanMember* const member_;
   const bool is_fused_;
+  std::optional<WorkReuse> reuse_;
   Pipeline pipeline_;
   const std::vector<TaskId> edge_tasks_;
   WorkStatistics statistics_;

@@ -10,6 +10,8 @@
 
 namespace nearcut {
 
+class PartialStore;
+
 enum class WorkInput : std::uint8_t {
   /// Stored values, from WorkEnvironment::create_reader(). On a compute node this is the cut
   /// before `decode`: compressed chunks cross the link.
@@ -49,6 +51,8 @@ class WorkEnvironment {
       const ScanRequest& scan) = 0;
   /// Returns true if those readers deliver compressed chunks, which the fused path needs.
   [[nodiscard]] virtual bool has_compressed_chunks() const { return false; }
+  /// Returns null if the work is to use and write no entries. Must not block.
+  [[nodiscard]] virtual PartialStore* find_partial_store() { return nullptr; }
   /// Returns the next input frame. The work reads exactly the frames that its producer wrote.
   [[nodiscard]] virtual Result<Block> read_frame() = 0;
   /// Returns the input of WorkInput::root_partial. By default, that is the next input frame.
@@ -71,6 +75,8 @@ struct WorkStatistics {
   std::uint64_t input_nanoseconds = 0;
   std::uint64_t output_nanoseconds = 0;
   std::uint64_t output_bytes = 0;
+  /// The uncompressed input that entries of the partial store have replaced.
+  std::uint64_t cached_bytes = 0;
 };
 
 /// Returns the memory that run_work() holds at most: arenas, readers, and the frames being read or

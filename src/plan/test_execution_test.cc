@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <map>
 
 #include "plan/executor.h"
@@ -13,7 +14,8 @@ namespace {
 
 class SyntheticReader : public RegionReader {
  public:
-  explicit SyntheticReader(const ScanRequest& scan) : field_{1, scan.dataset->grid.lat->size()} {}
+  SyntheticReader(const ScanRequest& scan, TestReuse* reuse)
+      : dataset_(*scan.dataset), field_{1, dataset_.grid.lat->size()}, reuse_(reuse) {}
 
   Status open_region(const Region& region) override {
     lon_ = region.lon;
@@ -22,6 +24,15 @@ class SyntheticReader : public RegionReader {
 
   Status read_rows(std::int64_t time_index, IndexRange lat,
                    std::span<std::byte* const> destinations) override {
+    for (const TimeExtent& extent : dataset_.extents) {
+      if (extent.time.contains(time_index)) {
+        time_index += extent.stored_offset + std::strtol(extent.generation.c_str(), nullptr, 10);
+        break;
+      }
+    }
+    if (reuse_ != nullptr) {
+      reuse_->read_row_count += lat.size();
+    }
     std::vector<std::int8_t> unread_quality_levels(get_row_stride(lon_.size()));
     for (std::int64_t row = lat.begin; row < lat.end; ++row) {
       for (std::int64_t x = 0; x < lon_.size();) {
@@ -40,15 +51,18 @@ class SyntheticReader : public RegionReader {
   }
 
  private:
+  const Dataset& dataset_;
   SyntheticField field_;
+  TestReuse* reuse_;
   IndexRange lon_;
 };
 
 /// Keeps frames outside the block pool, so that the pool's peak is that of the work.
 struct LocalEnvironment : WorkEnvironment {
   Result<std::unique_ptr<RegionReader>> create_reader(const ScanRequest& scan) override {
-    return std::make_unique<SyntheticReader>(scan);
+    return std::make_unique<SyntheticReader>(scan, reuse);
   }
+  PartialStore* find_partial_store() override { return reuse != nullptr ? &reuse->store : nullptr; }
   Result<Block> read_frame() override {
     Block frame = copy_to_block(as_byte_span(input.at(0)));
     input.pop_front();
@@ -67,6 +81,7 @@ struct LocalEnvironment : WorkEnvironment {
     return {};
   }
 
+  TestReuse* reuse = nullptr;
   Frames input;
   Frames output;
   std::map<TaskId, std::string> edge_partials;
@@ -74,37 +89,45 @@ struct LocalEnvironment : WorkEnvironment {
 };
 
 LocalEnvironment run_within_declared_memory(const QueryPlan& plan, const Work& work,
-                                            Frames input = {}) {
+                                            TestReuse* reuse, Frames input = {}) {
   LocalEnvironment environment;
+  environment.reuse = reuse;
   environment.input = std::move(input);
+  const std::size_t other_bytes = get_live_block_bytes();
   const auto statistics = run_work(plan, work, environment);
   EXPECT_TRUE(statistics.has_value()) << statistics.error().message;
   EXPECT_TRUE(environment.input.empty());
-  EXPECT_LE(environment.peak_bytes, get_work_memory_bytes(plan, work));
+  if (reuse != nullptr) {
+    reuse->cached_bytes += statistics ? statistics->cached_bytes : 0;
+  } else {
+    EXPECT_LE(environment.peak_bytes, other_bytes + get_work_memory_bytes(plan, work));
+  }
   return environment;
 }
 
 LocalEnvironment run_task(const QueryPlan& plan, TaskId task, WorkOutput output,
-                          std::size_t cut_index) {
+                          std::size_t cut_index, TestReuse* reuse) {
   if (cut_index == 0) {
-    return run_within_declared_memory(plan, {task, WorkInput::segments, output});
+    return run_within_declared_memory(plan, {task, WorkInput::segments, output}, reuse);
   }
   return run_within_declared_memory(
-      plan, {task, WorkInput::cut_stream, output, cut_index},
-      run_within_declared_memory(plan,
-                                 {task, WorkInput::segments, WorkOutput::cut_stream, cut_index})
+      plan, {task, WorkInput::cut_stream, output, cut_index}, reuse,
+      run_within_declared_memory(
+          plan, {task, WorkInput::segments, WorkOutput::cut_stream, cut_index}, reuse)
           .output);
 }
 
 std::string compute_subtree(const QueryPlan& plan, std::int64_t segment_id, IndexRange tasks,
-                            std::size_t cut_index) {
+                            std::size_t cut_index, TestReuse* reuse) {
   if (tasks.size() == 1) {
-    return run_task(plan, {segment_id, tasks.begin}, WorkOutput::partial, cut_index).output.at(0);
+    return run_task(plan, {segment_id, tasks.begin}, WorkOutput::partial, cut_index, reuse)
+        .output.at(0);
   }
   const std::int64_t middle = build_merge_tree(plan, segment_id).get_left_child(tasks).end;
-  const std::string right_bytes = compute_subtree(plan, segment_id, {middle, tasks.end}, cut_index);
+  const std::string right_bytes =
+      compute_subtree(plan, segment_id, {middle, tasks.end}, cut_index, reuse);
   const Block left = copy_to_block(
-      as_byte_span(compute_subtree(plan, segment_id, {tasks.begin, middle}, cut_index)));
+      as_byte_span(compute_subtree(plan, segment_id, {tasks.begin, middle}, cut_index, reuse)));
   const Block right = copy_to_block(as_byte_span(right_bytes));
   EXPECT_TRUE(merge_partials(plan, segment_id, left.get_bytes(), right.get_bytes()).has_value());
   return std::string(as_string_view(left.get_bytes()));
@@ -121,22 +144,24 @@ PlanCatalog make_catalog(std::int64_t day_count, double resolution,
   }};
 }
 
-Frames compute_result_segment(const QueryPlan& plan, std::int64_t segment_id,
-                              std::size_t cut_index) {
+Frames compute_result_segment(const QueryPlan& plan, std::int64_t segment_id, std::size_t cut_index,
+                              TestReuse* reuse) {
   if (!plan.merge_stage_index) {
-    return run_task(plan, {segment_id, 0}, WorkOutput::result, cut_index).output;
+    return run_task(plan, {segment_id, 0}, WorkOutput::result, cut_index, reuse).output;
   }
   const std::int64_t task_count = plan.get_task_count(segment_id);
-  const Frames frames =
-      run_within_declared_memory(plan, {{segment_id, 0}, WorkInput::root_partial},
-                                 {compute_subtree(plan, segment_id, {0, task_count}, cut_index)})
-          .output;
+  const Frames frames = run_within_declared_memory(
+                            plan, {{segment_id, 0}, WorkInput::root_partial}, reuse,
+                            {compute_subtree(plan, segment_id, {0, task_count}, cut_index, reuse)})
+                            .output;
   if (task_count == 1) {
-    const LocalEnvironment direct = run_task(plan, {segment_id, 0}, WorkOutput::result, cut_index);
+    const LocalEnvironment direct =
+        run_task(plan, {segment_id, 0}, WorkOutput::result, cut_index, reuse);
     EXPECT_TRUE(direct.output == frames) << "segment_id=" << segment_id;
     EXPECT_EQ(direct.edge_partials.size(), list_edge_tasks(plan, segment_id).size());
     for (const auto& [task, partial] : direct.edge_partials) {
-      EXPECT_TRUE(partial == run_task(plan, task, WorkOutput::partial, cut_index).output.at(0))
+      EXPECT_TRUE(partial ==
+                  run_task(plan, task, WorkOutput::partial, cut_index, reuse).output.at(0))
           << "segment_id=" << task.segment_id << " task_index=" << task.task_index;
     }
   }

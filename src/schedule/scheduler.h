@@ -189,6 +189,8 @@ struct JobStatistics {
   std::uint64_t read_bytes = 0;
   std::uint64_t decompressed_bytes = 0;
   std::uint64_t shared_bytes = 0;
+  /// The sum of WorkStatistics::cached_bytes.
+  std::uint64_t cached_bytes = 0;
   /// Payload between nodes: remote reads, cut streams, partials, checkpoints and result frames.
   std::uint64_t network_bytes = 0;
   /// The size of the delivered frames, headers included.

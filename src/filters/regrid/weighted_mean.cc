@@ -305,6 +305,8 @@ class WeightedMeanPlan final : public MatchablePlan {
                                                 other_region, input_match);
   }
 
+  const RegridWeights& get_weights() const { return weights_; }
+
   bool accepts_compressed_rows() const override {
     return weights_.row_coverages.empty() && reads_rows_in_order(weights_.mapping.lat);
   }
@@ -338,6 +340,11 @@ std::unique_ptr<FilterPlan> create_weighted_mean_plan(const Schema& input_schema
   const double size_ratio = count_horizontal_cells(output_schema) / source_cell_count;
   return std::make_unique<WeightedMeanPlan>(input_schema, std::move(output_schema),
                                             std::move(weights), size_ratio);
+}
+
+const RegridWeights* find_regrid_weights(const FilterPlan& plan) {
+  const auto* mean_plan = dynamic_cast<const WeightedMeanPlan*>(&plan);
+  return mean_plan != nullptr ? &mean_plan->get_weights() : nullptr;
 }
 
 }  // namespace nearcut

@@ -26,4 +26,7 @@ struct RegridWeights {
                                                                     Schema output_schema,
                                                                     RegridWeights weights);
 
+/// Returns nullptr unless create_weighted_mean_plan() has created `plan`.
+[[nodiscard]] const RegridWeights* find_regrid_weights(const FilterPlan& plan);
+
 }  // namespace nearcut

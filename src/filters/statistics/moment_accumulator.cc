@@ -544,6 +544,14 @@ void copy_moments(const MomentAccumulator& source, const MomentAccumulator& dest
   }
 }
 
+void append_moment_arrays(const MomentAccumulator& accumulator,
+                          std::vector<MutableByteSpan>& arrays) {
+  arrays.push_back(std::as_writable_bytes(accumulator.counts));
+  for (const auto array : kRealArrays) {
+    arrays.push_back(std::as_writable_bytes(accumulator.*array));
+  }
+}
+
 void reset_moments(const MomentAccumulator& accumulator) {
   std::ranges::fill(accumulator.counts, 0);
   std::ranges::fill(accumulator.minima, kInfinity);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "filters/common/columns.h"
 
@@ -75,6 +76,9 @@ struct MinimumCoverage {
 
 /// Both have the same moments and width, and `destination` has at least as many rows.
 void copy_moments(const MomentAccumulator& source, const MomentAccumulator& destination);
+
+void append_moment_arrays(const MomentAccumulator& accumulator,
+                          std::vector<MutableByteSpan>& arrays);
 
 void reset_moments(const MomentAccumulator& accumulator);
 

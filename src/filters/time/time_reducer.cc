@@ -144,6 +144,34 @@ class TimeReducerPlan final : public TimeReductionPlan {
     return part;
   }
 
+  std::vector<MutableByteSpan> list_group_arrays(const Region& output_region,
+                                                 MutableByteSpan partial,
+                                                 IndexRange groups) const override {
+    const std::int64_t row_count = output_region.lat.size();
+    groups = shift_range(groups, -output_region.time.begin);
+    std::vector<MutableByteSpan> arrays;
+    for (const MomentAccumulator& accumulator :
+         get_layout(output_region, output_region.time.size()).view_accumulators(partial)) {
+      append_moment_arrays(
+          select_moment_rows(accumulator, {groups.begin * row_count, groups.end * row_count}),
+          arrays);
+    }
+    return arrays;
+  }
+
+  void write_step_form(IndexRange steps, std::int64_t first_group,
+                       NormalForm& form) const override {
+    std::vector<double> numbers;
+    for (std::int64_t step = steps.begin; step < steps.end; ++step) {
+      numbers.insert(numbers.end(),
+                     {static_cast<double>(reduction.groups.get_group(step) - first_group),
+                      static_cast<double>(ordinals[step]),
+                      reduction.step_weights.empty() ? 1 : reduction.step_weights[step],
+                      trend_years.empty() ? 0 : trend_years[step]});
+    }
+    form.add_list("step_properties", numbers);
+  }
+
   MomentPartialLayout get_layout(const Region& region, std::int64_t group_count) const {
     return {reduction.variable_indices.size(), moments_, !reduction.step_weights.empty(),
             group_count * region.lat.size(), region.lon.size()};

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "filters/normal_form.h"
 #include "filters/statistics/statistic.h"
 #include "filters/time/periods.h"
 #include "memory/block_pool.h"
@@ -38,6 +39,14 @@ class TimeReductionPlan : public FilterPlan {
   /// region.
   [[nodiscard]] virtual Block extract_partial(const Region& output_region, ByteSpan partial,
                                               IndexRange groups) const = 0;
+  /// Returns the bytes of `partial` that belong to `groups`, a part of `output_region.time`.
+  [[nodiscard]] virtual std::vector<MutableByteSpan> list_group_arrays(const Region& output_region,
+                                                                       MutableByteSpan partial,
+                                                                       IndexRange groups) const = 0;
+  /// Writes all that the partial takes from `steps` besides their cells: their groups, counted from
+  /// `first_group`, their segment ordinals, their weights and their covariates.
+  virtual void write_step_form(IndexRange steps, std::int64_t first_group,
+                               NormalForm& form) const = 0;
 };
 
 /// `input_schema` must outlive the plan.

@@ -1026,6 +1026,7 @@ components:
         read_bytes: *count
         decompressed_bytes: *count
         shared_bytes: *count
+        cached_bytes: *count
         network_bytes: *count
         result_bytes: *count
         elapsed_seconds: *number

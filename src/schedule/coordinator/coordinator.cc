@@ -208,8 +208,11 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
       add_to_statistics(job_.description.get_chain_profile(), event.measurement(), session.node_id,
                         session.is_compute_node, job_.statistics);
       job_.pending_measurements.add_measurement(event.measurement());
-      speeds_.add_measurement(session, event.measurement());
-      job_.model.add_measurement(event.measurement(), session.is_compute_node);
+      // Work that skipped input says nothing about its node or the cost of its filters.
+      if (event.measurement().cached_bytes() == 0) {
+        speeds_.add_measurement(session, event.measurement());
+        job_.model.add_measurement(event.measurement(), session.is_compute_node);
+      }
       job_.executions.charge_sent_bytes(event.measurement(), session);
       break;
     case wire::Event::kSegmentOpened:

@@ -25,6 +25,7 @@ void add_to_statistics(const ChainProfile& profile, const wire::Measurement& mea
   statistics.read_bytes += measurement.read_bytes();
   statistics.decompressed_bytes += measurement.decompressed_bytes();
   statistics.shared_bytes += measurement.shared_bytes();
+  statistics.cached_bytes += measurement.cached_bytes();
   statistics.network_bytes += measurement.remote_read_bytes();
   const StageRange range = get_measured_stages(profile, measurement);
   if (range.begin >= range.end) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "schedule/packed_partial.h"
+#include "plan/packed_partial.h"
 
 namespace nearcut::schedule {
 

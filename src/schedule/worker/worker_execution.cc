@@ -315,6 +315,7 @@ void WorkerExecution::report_measurement(const WorkOutcome& outcome) {
     stage.set_input_bytes(statistics.input_bytes);
     stage.set_busy_nanoseconds(statistics.busy_nanoseconds);
   }
+  measurement.set_cached_bytes(outcome.statistics->cached_bytes);
   measurement.set_cpu_nanoseconds(outcome.cpu_nanoseconds);
   measurement.set_input_nanoseconds(outcome.statistics->input_nanoseconds);
   measurement.set_output_nanoseconds(outcome.statistics->output_nanoseconds);

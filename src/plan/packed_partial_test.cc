@@ -1,4 +1,4 @@
-#include "schedule/packed_partial.h"
+#include "plan/packed_partial.h"
 
 #include <gtest/gtest.h>
 
