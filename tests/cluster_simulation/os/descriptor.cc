@@ -92,11 +92,12 @@ class Epoll final : public Descriptor {
     std::shared_ptr<Descriptor> descriptor;
     epoll_event event;
     std::uint64_t reported_change_count = 0;
+    bool is_disabled = false;
   };
 
   int collect_events(std::span<epoll_event> events) {
     int count = 0;
-    for (auto& [number, descriptor, event, reported_change_count] : registrations_) {
+    for (auto& [number, descriptor, event, reported_change_count, is_disabled] : registrations_) {
       if (count == std::ssize(events) ||
           ((event.events & EPOLLET) != 0 && reported_change_count == descriptor->change_count)) {
         continue;
@@ -105,8 +106,10 @@ class Epoll final : public Descriptor {
       const std::uint32_t ready = descriptor->get_events() & (event.events | EPOLLERR | EPOLLHUP);
       if (ready != 0 && find_descriptor(number)) {
         events[count++] = {ready, event.data};
+        is_disabled = (event.events & EPOLLONESHOT) != 0;
       }
     }
+    std::erase_if(registrations_, [](const Registration& item) { return item.is_disabled; });
     return count;
   }
 
