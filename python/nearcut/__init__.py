@@ -1,6 +1,6 @@
 """Client of nearcut, which subsets and reduces gridded archives next to the disks."""
 
-from nearcut.client import Client, Dataset, Job, connect
+from nearcut.client import Client, Dataset, connect
 from nearcut.errors import (
     AuthenticationError,
     ConfigurationError,
@@ -17,6 +17,7 @@ from nearcut.errors import (
     UnreadableSegmentsError,
 )
 from nearcut.frames import ResultBuffer
+from nearcut.job import Job
 from nearcut.query import Query
 from nearcut.stream import Progress, ResultStream
 

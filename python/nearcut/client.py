@@ -10,6 +10,7 @@ from nearcut.config import ClientConfig, PathLike, load_config
 from nearcut.connection import Connection
 from nearcut.display import render_section
 from nearcut.errors import ConfigurationError, InvalidQueryError, JsonObject
+from nearcut.job import Job
 from nearcut.query import Query
 from nearcut.query_values import (
     Bounds,
@@ -113,32 +114,6 @@ class Dataset:
             for name, variable in description["variables"].items()
         ]
         return render_section(f"nearcut dataset {self.name}", summary)
-
-
-class Job:
-    """A queued, running or recently finished query."""
-
-    def __init__(self, connection: Connection, job_id: str) -> None:
-        self.job_id = job_id
-        self._connection = connection
-        self._path = f"/v1/jobs/{quote(job_id, safe='')}"
-
-    def describe(self) -> JsonObject:
-        """Returns the current state, progress, query and statistics."""
-        return self._connection.request_json("GET", self._path)
-
-    def get_profile(self) -> JsonObject:
-        """Returns when the nodes finished the job's work, and what they did until then."""
-        return self._connection.request_json("GET", f"{self._path}/profile")
-
-    def cancel(self) -> JsonObject:
-        return self._connection.request_json("DELETE", self._path)
-
-    def __repr__(self) -> str:
-        return f"nearcut.Job({self.job_id!r})"
-
-    def _repr_html_(self) -> str:
-        return render_section("nearcut job", self.describe())
 
 
 class Client:

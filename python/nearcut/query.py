@@ -2,7 +2,9 @@
 
 import contextlib
 import copy
+import datetime
 import json
+import math
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Self
 
@@ -16,6 +18,7 @@ from nearcut.description import BOUNDS_DIMENSION
 from nearcut.display import Explanation, render_section
 from nearcut.errors import JsonObject
 from nearcut.filter_methods import FilterMethods
+from nearcut.job import Job, submit_job
 from nearcut.output import OutputWriter, write_output
 from nearcut.progress import ProgressOption, open_progress_callback
 from nearcut.query_values import convert_to_json, omit_absent_values
@@ -25,6 +28,8 @@ from nearcut.stream import ProgressCallback, QueryRun, ResultStream
 if TYPE_CHECKING:
     import pandas as pd
     import xarray as xr
+
+    from nearcut.client import Dataset
 
 
 class Query(FilterMethods):
@@ -135,6 +140,53 @@ class Query(FilterMethods):
         return self._write_output(
             path, CompressedZarrWriter if compress else ZarrWriter, progress, connections
         )
+
+    def submit_job(
+        self,
+        *,
+        save_as: str | None = None,
+        replace: bool = False,
+        expires: datetime.timedelta | None = None,
+        connections: int | None = None,
+    ) -> Job:
+        """Starts the query as a job that needs no client, and returns once that is durable.
+
+        The result is kept for 7 days. With `save_as` it becomes a dataset, as in `save_dataset`.
+        """
+        return submit_job(
+            self._connection,
+            self._document,
+            save_as=save_as,
+            replace=replace,
+            lifetime_seconds=None if expires is None else math.ceil(expires.total_seconds()),
+            connections=connections,
+        )
+
+    def save_dataset(
+        self,
+        name: str,
+        progress: ProgressOption = None,
+        *,
+        replace: bool = False,
+        expires: datetime.timedelta | None = None,
+        connections: int | None = None,
+    ) -> "Dataset":
+        """Saves the result in the cluster, and returns the dataset. An interrupt cancels the job.
+
+        For a user without the role `ingest`, its name gets the prefix "USER.". `replace` permits an
+        existing name, and the dataset is deleted after the time `expires`.
+        """
+        from nearcut.client import Dataset
+
+        job = self.submit_job(
+            save_as=name, replace=replace, expires=expires, connections=connections
+        )
+        try:
+            status = job.wait_until_finished(progress)
+        except KeyboardInterrupt:
+            job.cancel()
+            raise
+        return Dataset(self._connection, status["saved_as"], None)
 
     def __repr__(self) -> str:
         return f"nearcut.Query({json.dumps(self._document)})"

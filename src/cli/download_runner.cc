@@ -18,18 +18,6 @@ using Clock = std::chrono::steady_clock;
 
 std::atomic<bool> is_signal_received = false;
 
-/// A second signal ends the process at once. A hangup stays ignored under nohup.
-void install_signal_handlers() {
-  struct sigaction action = {};
-  action.sa_handler = [](int /*signal_number*/) { is_signal_received = true; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
-    if (signal_number != SIGHUP || std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
-      ::sigaction(signal_number, &action, nullptr);
-    }
-  }
-}
-
 double get_seconds_since(Clock::time_point start_time) {
   return std::chrono::duration<double>(Clock::now() - start_time).count();
 }
@@ -54,14 +42,6 @@ Status check_writable(const std::filesystem::path& path) {
   return {};
 }
 
-/// `path` may be a pipe.
-Status write_statistics(const std::string& path, const Json& statistics) {
-  if (!(std::ofstream(path) << format_json(statistics, 2) << std::endl)) {
-    return make_errno_error("write", path);
-  }
-  return {};
-}
-
 void print_summary(const std::filesystem::path& output_path, const Json& statistics) {
   const auto format_size = [&](const char* key) {
     return format_byte_size(statistics.value(key, std::uint64_t{0}));
@@ -74,6 +54,56 @@ void print_summary(const std::filesystem::path& output_path, const Json& statist
 }
 
 }  // namespace
+
+std::function<bool()> catch_signals(std::initializer_list<int> signal_numbers) {
+  struct sigaction action = {};
+  action.sa_handler = [](int /*signal_number*/) { is_signal_received = true; };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  for (const int signal_number : signal_numbers) {
+    if (signal_number != SIGHUP || std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
+      ::sigaction(signal_number, &action, nullptr);
+    }
+  }
+  return [] { return is_signal_received.load(); };
+}
+
+Status write_statistics(const std::string& path, const Json& statistics) {
+  if (!(std::ofstream(path) << format_json(statistics, 2) << std::endl)) {
+    return make_errno_error("write", path);
+  }
+  return {};
+}
+
+std::vector<Parameter> make_output_parameters(bool is_output_required) {
+  return {
+      {.name = "-o,--output",
+       .help = "A path that ends in .nc, .zarr, .csv or .png",
+       .value_name = "OUTPUT",
+       .is_required = is_output_required},
+      {.name = "--compress",
+       .help = "Compress a NetCDF or Zarr output without loss",
+       .type = ValueType::flag},
+      {.name = "--missing-value",
+       .help = "The _FillValue of floating-point variables instead of NaN, which NCO does not skip",
+       .type = ValueType::integer,
+       .value_name = "INTEGER"}};
+}
+
+Status download_to_output(const Arguments& arguments, const std::string& query_text) {
+  // float32 holds these integers exactly.
+  constexpr std::int64_t kMaxMissingValue = 1 << 24;
+  const std::optional<std::int64_t> missing_value = arguments.find_integer("--missing-value");
+  if (missing_value && (*missing_value < -kMaxMissingValue || *missing_value > kMaxMissingValue)) {
+    return make_error(ErrorCode::invalid_argument, "--missing-value is {0}, expected -{1} to {1}",
+                      *missing_value, kMaxMissingValue);
+  }
+  return run_download(arguments, arguments.get_text("--output"),
+                      [&](const Connection& connection, DownloadOptions options) {
+                        options.is_output_compressed = arguments.has_value("--compress");
+                        options.missing_value = missing_value;
+                        return download_query(connection, query_text, options);
+                      });
+}
 
 std::vector<Parameter> make_download_parameters() {
   return {
@@ -97,7 +127,6 @@ Status run_download(const Arguments& arguments, const std::filesystem::path& out
                       *connection_count, kMaxConnectionCount);
   }
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  install_signal_handlers();
 
   std::optional<ProgressLine> line(std::in_place);
   const DownloadOptions options{
@@ -107,7 +136,7 @@ Status run_download(const Arguments& arguments, const std::filesystem::path& out
           [&](const DownloadProgress& progress) {
             show_progress(*line, progress, get_seconds_since(start_time));
           },
-      .is_interrupted = [] { return is_signal_received.load(); }};
+      .is_interrupted = catch_signals({SIGINT, SIGTERM, SIGHUP})};
   NEARCUT_ASSIGN_OR_RETURN(Json statistics, download(connection, options));
   line.reset();
   statistics["elapsed_seconds"] = get_seconds_since(start_time);

@@ -3,20 +3,18 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/download_runner.h"
 #include "cli/job_profile_table.h"
+#include "cli/job_wait.h"
 #include "cli/output.h"
+#include "client/job/detached_job.h"
+#include "client/query/destination.h"
 
 namespace nearcut {
 namespace {
 
 std::string format_seconds(const Json& seconds) {
   return fmt::format("{:.2f} s", seconds.get<double>());
-}
-
-std::string format_job_progress(const Json& job) {
-  return job.at("state") == "queued"
-             ? fmt::format("position {}", job.at("queue_position").get<std::int64_t>())
-             : fmt::format("{:.0f}%", 100 * job.at("completed_fraction").get<double>());
 }
 
 void print_jobs(const Json& list) {
@@ -29,6 +27,9 @@ void print_jobs(const Json& list) {
   print_table(rows);
   if (const Json& gateway_ids = list.at("unreachable_gateways"); !gateway_ids.empty()) {
     log_warning("the jobs of these unreachable gateways are missing: {}", join_names(gateway_ids));
+  }
+  if (!list.value("has_history", true)) {
+    log_warning("finished detached jobs are missing, because the catalog is unavailable");
   }
 }
 
@@ -67,8 +68,10 @@ void print_job(const Json& job) {
   if (!job.at("query").is_null()) {
     add_row("query", format_json(job.at("query")));
   }
-  if (!job.at("error").is_null()) {
-    add_row("error", job.at("error"));
+  for (const char* key : {"saved_as", "expires_at", "waiting_reason", "error"}) {
+    if (!job.value(key, Json()).is_null()) {
+      add_row(key, job.at(key));
+    }
   }
   print_table(rows);
   if (statistics.contains("stages")) {
@@ -105,6 +108,26 @@ Status cancel_job(const Arguments& arguments) {
                            print_cancellation);
 }
 
+Result<Json> wait_for_argument(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  return wait_with_progress(connection, std::string(trim_whitespace(arguments.get_text("JOB"))));
+}
+
+Status wait_for_completion(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json job, wait_for_argument(arguments));
+  if (arguments.has_value("--json")) {
+    print_json(job);
+  }
+  return {};
+}
+
+Status fetch_result(const Arguments& arguments) {
+  NEARCUT_RETURN_IF_ERROR(mark_output_outdated(arguments.get_text("--output")));
+  NEARCUT_ASSIGN_OR_RETURN(const std::string query_text,
+                           wait_for_argument(arguments).and_then(get_fetch_query));
+  return download_to_output(arguments, query_text);
+}
+
 }  // namespace
 
 Command make_job_command() {
@@ -114,8 +137,11 @@ Command make_job_command() {
                                  .type = ValueType::integer,
                                  .value_name = "N",
                                  .default_value = "20"};
+  std::vector<Parameter> fetch_parameters = make_output_parameters(/*is_output_required=*/true);
+  std::ranges::move(make_download_parameters(), std::back_inserter(fetch_parameters));
+  fetch_parameters.push_back(job_id);
   return {.name = "job",
-          .summary = "List, show, profile and cancel queries",
+          .summary = "List, show, profile and cancel queries, and fetch detached ones",
           .subcommands = {{.name = "list",
                            .summary = "List your active and recent jobs; administrators see all",
                            .examples = {"nearcut job list --finished 50"},
@@ -131,6 +157,16 @@ Command make_job_command() {
                            .examples = {"nearcut job profile 5f0c2a9e81d3b476"},
                            .parameters = {job_id, make_json_flag()},
                            .run = show_profile},
+                          {.name = "wait",
+                           .summary = "Wait until a detached job has completed",
+                           .examples = {"nearcut job wait d-5f0c2a9e81d3b476a1c4"},
+                           .parameters = {job_id, make_json_flag()},
+                           .run = wait_for_completion},
+                          {.name = "fetch",
+                           .summary = "Wait for a detached job, and write its result",
+                           .examples = {"nearcut job fetch d-5f0c2a9e81d3b476a1c4 -o result.nc"},
+                           .parameters = std::move(fetch_parameters),
+                           .run = fetch_result},
                           {.name = "cancel",
                            .summary = "Cancel a queued or running job",
                            .examples = {"nearcut job cancel 5f0c2a9e81d3b476"},

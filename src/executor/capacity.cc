@@ -363,23 +363,30 @@ std::vector<NodeId> list_node_ids(const Membership& membership, NodeRole role) {
   return node_ids;
 }
 
-NodeId find_responsible_gateway(const Membership& membership, std::string_view key,
-                                const NodeId& fallback_id) {
+std::vector<NodeId> rank_gateways(const Membership& membership, std::string_view key,
+                                  std::size_t max_count, bool is_live_required) {
   // Rendezvous hashing.
   const auto members = membership.get_members();
   const std::uint64_t key_hash = compute_crc32c(as_byte_span(key));
-  const NodeId* node_id = &fallback_id;
-  std::uint64_t best_hash = 0;
+  std::vector<std::pair<std::uint64_t, const Member*>> ranks;
   for (const Member& member : *members) {
-    if (member.role == NodeRole::compute && member.is_live) {
-      const std::uint64_t hash = mix_bits(key_hash << 32, compute_crc32c(as_byte_span(member.id)));
-      if (hash >= best_hash) {
-        best_hash = hash;
-        node_id = &member.id;
-      }
+    if (member.role == NodeRole::compute && (member.is_live || !is_live_required)) {
+      ranks.emplace_back(mix_bits(key_hash << 32, compute_crc32c(as_byte_span(member.id))),
+                         &member);
     }
   }
-  return *node_id;
+  const auto end = ranks.begin() + static_cast<std::ptrdiff_t>(std::min(max_count, ranks.size()));
+  std::ranges::partial_sort(ranks, end, std::greater());
+  std::vector<NodeId> node_ids;
+  std::transform(ranks.begin(), end, std::back_inserter(node_ids),
+                 [](const auto& rank) { return rank.second->id; });
+  return node_ids;
+}
+
+NodeId find_responsible_gateway(const Membership& membership, std::string_view key,
+                                const NodeId& fallback_id) {
+  const std::vector<NodeId> node_ids = rank_gateways(membership, key, 1);
+  return node_ids.empty() ? fallback_id : node_ids.front();
 }
 
 }  // namespace nearcut

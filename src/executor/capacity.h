@@ -76,6 +76,11 @@ struct MemoryDemand {
 /// Sorted. Includes nodes that are down.
 [[nodiscard]] std::vector<NodeId> list_node_ids(const Membership& membership, NodeRole role);
 
+/// Returns the first `max_count` gateways in an order that `key` determines.
+[[nodiscard]] std::vector<NodeId> rank_gateways(const Membership& membership, std::string_view key,
+                                                std::size_t max_count,
+                                                bool is_live_required = true);
+
 /// Returns the live gateway to which `key` hashes, or `fallback_id` if there is none. A change of
 /// the members moves only the keys of the affected gateway.
 [[nodiscard]] NodeId find_responsible_gateway(const Membership& membership, std::string_view key,

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/records/dataset_codec.h"
+#include "catalog/records/detached_jobs.h"
 #include "catalog/replication/catalog_lease.h"
 #include "executor/capacity.h"
 #include "gateway/data_routes.h"
@@ -50,7 +51,8 @@ Status list_datasets(const DatasetSources& data, HttpExchange& exchange) {
   const auto snapshot = data.catalog.get_snapshot();
   Json datasets = Json::array();
   snapshot->visit_datasets([&](const DatasetRecord& record) {
-    if (record.has_latest() && has_dataset_access(record, exchange.get_user())) {
+    if (record.has_latest() && !is_job_result_name(record.latest().name()) &&
+        has_dataset_access(record, exchange.get_user())) {
       datasets.push_back(summarize_version(record.latest()));
     }
     return true;

@@ -10,9 +10,6 @@ namespace nearcut {
 /// Adds POST /v1/query and POST /v1/explain.
 void add_query_routes(Gateway& gateway);
 
-/// Adds the routes below /v1/jobs, and the requests with which they reach the other gateways.
-void add_job_routes(Gateway& gateway);
-
 /// Copies the cancelled job ids of other gateways. Blocks for less than 1 s.
 void fetch_cancellations(Gateway& gateway);
 

@@ -1,1 +1,2 @@
-add_nearcut_module(ingest nearcut_replica)
+add_nearcut_module(ingest nearcut_replica nearcut_result)
+add_protobuf_sources(ingest cell_messages.proto)

@@ -58,6 +58,10 @@ Result<CommitProgress> IngestCommitter::advance_open_attempt(const CommitRequest
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, catalog_.read_snapshot());
   NEARCUT_ASSIGN_OR_RETURN(const IngestRecord ingest,
                            find_permitted_ingest(*snapshot, request.generation, request.user));
+  if (!ingest.job_id().empty() && !request.end_job) {
+    return make_error(ErrorCode::permission_denied, "only job {} commits ingest attempt '{}'",
+                      ingest.job_id(), request.generation);
+  }
   const PlacementMap& map = *snapshot->placement;
   NEARCUT_ASSIGN_OR_RETURN(
       CommitProgress progress,
@@ -75,6 +79,7 @@ Result<CommitProgress> IngestCommitter::advance_open_attempt(const CommitRequest
       return make_error(ErrorCode::cancelled, "placement_epoch={} is outdated", map.epoch);
     }
     NEARCUT_RETURN_IF_ERROR(add_part_record_deletion(etcd_, ingest, transaction));
+    NEARCUT_RETURN_IF_ERROR(request.end_job ? request.end_job(current, transaction) : Status{});
     return PlannedWrite{std::move(transaction), std::to_string(version.version())};
   };
   WriteToken token = request.token;

@@ -16,6 +16,8 @@ struct CommitRequest {
   User user;
   /// Proves that the client was waiting after the dataset's last write. Its `write_id` is unused.
   WriteToken token;
+  /// Is required for the attempt of a detached job, and adds its end to the commit.
+  std::function<Status(const DataSnapshot&, Transaction&)> end_job;
 };
 
 /// Thread-safe and without state, so any gateway can continue a commit.

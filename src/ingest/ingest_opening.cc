@@ -7,6 +7,7 @@
 #include "catalog/records/dataset_changes.h"
 #include "catalog/records/dataset_codec.h"
 #include "catalog/records/dataset_validation.h"
+#include "catalog/records/detached_jobs.h"
 #include "catalog/records/placement_transactions.h"
 #include "grid/appended_attributes.h"
 #include "ingest/ingest_attempt.h"
@@ -191,10 +192,15 @@ IngestState IngestOpener::describe_ingest(const IngestRecord& ingest) const {
 }
 
 Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const User& user,
-                                               const WriteToken& token) const {
+                                               const WriteToken& token,
+                                               const std::string& job_id) const {
   NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, parse_dataset(request.dataset()));
   NEARCUT_ASSIGN_OR_RETURN(const auto base, update_placement(catalog_, membership_));
   const std::string name = dataset.name;
+  if (is_job_result_name(name) && name != get_job_result_name(job_id)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the name '{}' is reserved for the result of a detached job", name);
+  }
   const DatasetRecord& record = base->get_dataset(name);
   const bool is_change =
       request.is_change() || dataset.extents.size() > 1 || dataset.omitted_step_count > 0;
@@ -228,6 +234,7 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
   proposal.set_placement_epoch(base->placement->epoch);
   proposal.set_renewal_time(get_record_time());
   proposal.set_user(user.name);
+  proposal.set_job_id(job_id);
   proposal.set_abort_count(record.abort_count());
 
   const std::string key = get_attempt_key(std::move(request), record);

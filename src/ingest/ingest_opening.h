@@ -18,9 +18,10 @@ class IngestOpener {
 
   /// Validates `request` against the latest version of its dataset, and begins an attempt or joins
   /// the open one of an equal request. The attempt can commit only as the successor of that
-  /// version.
+  /// version. `job_id` is that of IngestRecord.
   [[nodiscard]] Result<IngestState> open_attempt(BeginIngestRequest request, const User& user,
-                                                 const WriteToken& token) const;
+                                                 const WriteToken& token,
+                                                 const std::string& job_id = "") const;
 
   [[nodiscard]] Result<IngestState> renew_attempt(const std::string& generation,
                                                   const User& user) const;

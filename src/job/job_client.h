@@ -16,6 +16,9 @@ class JobClient {
   [[nodiscard]] virtual const User& get_user() const = 0;
   /// Returns false once nobody waits for the result. Never blocks.
   [[nodiscard]] virtual bool is_connected() const = 0;
+  /// Returns true if the request's cursor only pins versions, so that the job has never waited and
+  /// gets no precedence in the queue.
+  [[nodiscard]] virtual bool is_new_job() const { return false; }
 
   /// Replaces the reservation. A larger size releases the old one first, and then waits until
   /// `check_interruption` fails. Returns ErrorCode::resource_exhausted if `byte_count` can never

@@ -11,11 +11,11 @@
 #include "executor/unreadable_segments.h"
 #include "job/job_records.h"
 #include "job/partitioning.h"
+#include "job/plan_description.h"
 #include "job/query_reports.h"
 #include "job/request_planner.h"
 #include "job/stored_sizes.h"
 #include "result/compressed_buffer.h"
-#include "result/output_attributes.h"
 
 namespace nearcut {
 namespace {
@@ -299,10 +299,11 @@ class JobRunner {
 
   Result<JobState> request_admission() {
     const bool is_small = is_small_query(job_->get_plan());
-    admission_.emplace(
-        is_small ? services_.small_admission : services_.large_admission, client_.get_user(),
-        /*is_reconnect=*/request_.cursor.has_value(), estimate_query_cost(job_->get_plan()),
-        [this](AdmissionState state) { channel_->push_event(state); });
+    admission_.emplace(is_small ? services_.small_admission : services_.large_admission,
+                       client_.get_user(),
+                       /*is_reconnect=*/request_.cursor && !client_.is_new_job(),
+                       estimate_query_cost(job_->get_plan()),
+                       [this](AdmissionState state) { channel_->push_event(state); });
     NEARCUT_ASSIGN_OR_RETURN(const JobEvent decision, wait_for_event());
     const AdmissionState state = std::get<AdmissionState>(decision);
     // A request that its client has abandoned must not interrupt a later one.
@@ -367,17 +368,8 @@ class JobRunner {
   }
 
   Status send_description() {
-    const QueryPlan& plan = job_->get_plan();
-    const Dataset& dataset = get_dataset();
-    const Tiling& tiling = plan.result_tiling;
-    NEARCUT_ASSIGN_OR_RETURN(
-        ResultDescription description,
-        describe_result({report_.key.job_id, plan.computation_id, plan.pinned_versions,
-                         plan.query_text, dataset.name, dataset.uuid, dataset.version},
-                        plan.result_schema, tiling.time_edges, tiling.lat_edges, tiling.lon_edges));
-    for (const Source& source : plan.sources) {
-      add_provenance_attributes(source.scan.dataset->attributes, description.attributes);
-    }
+    NEARCUT_ASSIGN_OR_RETURN(ResultDescription description,
+                             describe_plan_result(job_->get_plan(), report_.key.job_id));
     return sink_.accept_description(std::move(description));
   }
 
@@ -532,8 +524,6 @@ class JobRunner {
     report_.error_message = failure_.error.message.substr(0, kMaxReportedTextBytes);
     return get_final_state(failure_);
   }
-
-  const Dataset& get_dataset() const { return *job_->get_plan().sources.front().scan.dataset; }
 
   double get_elapsed_seconds() const {
     return std::chrono::duration<double>(Clock::now() - start_time_).count();

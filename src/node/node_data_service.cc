@@ -23,7 +23,7 @@ constexpr int kMirrorSleepToWorkRatio = 20;
 /// The openings of ingests take this fraction of the node's memory, out of its overhead.
 constexpr std::size_t kOpeningMemoryDivisor = 32;
 
-class NodeDataService final : public DataService {
+class NodeDataService final : public WritableDataService {
  public:
   explicit NodeDataService(NodeContext& node) : node_(node) {
     node.rpc.set_silence_check(std::bind_front(&PeerStatusTable::check_silence, &peer_statuses_));
@@ -95,6 +95,9 @@ class NodeDataService final : public DataService {
   }
 
   VersionResolver& get_version_resolver() override { return resolver_; }
+  DataCatalog& get_catalog() override { return catalog_; }
+  const IngestOpener& get_ingest_opener() const override { return ingest_routes_->opener; }
+  const IngestCommitter& get_ingest_committer() const override { return ingest_routes_->committer; }
 
   Result<std::int64_t> resolve_tag(const User& user, const std::string& name,
                                    const std::string& tag) override {
@@ -140,14 +143,11 @@ class NodeDataService final : public DataService {
     const CatalogCapacity capacity{node.catalog, node.membership};
     add_write_token_routes(server, node.etcd);
     add_synthesis_route(server, catalog_, poller);
-    const IngestRoutes ingest_routes{
-        node.etcd,
-        catalog_,
-        node.catalog_lease,
-        node.rpc,
-        IngestOpener(catalog_, node.membership, resolver_, blobs_, capacity, opening_memory_,
-                     config.ingest_timeout),
-        IngestCommitter(node.etcd, catalog_, node.catalog_lease, poller)};
+    const IngestRoutes& ingest_routes = ingest_routes_.emplace(
+        IngestRoutes{node.etcd, catalog_, node.catalog_lease, node.rpc,
+                     IngestOpener(catalog_, node.membership, resolver_, blobs_, capacity,
+                                  opening_memory_, config.ingest_timeout),
+                     IngestCommitter(node.etcd, catalog_, node.catalog_lease, poller)});
     ingest_routes.add_routes(server);
     StepRemovalRoute{ingest_routes, resolver_}.add_route(server);
     const DatasetWriteRoutes dataset_routes{
@@ -171,6 +171,7 @@ class NodeDataService final : public DataService {
                             node_.config.memory_bytes};
   const ReplicationDependencies replication_{node_.etcd,       node_.catalog,       catalog_,
                                              node_.membership, node_.catalog_lease, node_.rpc};
+  std::optional<IngestRoutes> ingest_routes_;
   /// Null on a compute node.
   std::unique_ptr<StorageService> storage_;
   PeriodicTask blob_mirror_;
@@ -180,7 +181,7 @@ class NodeDataService final : public DataService {
 
 }  // namespace
 
-Result<std::unique_ptr<DataService>> create_data_service(NodeContext& context) {
+Result<std::unique_ptr<WritableDataService>> create_data_service(NodeContext& context) {
   auto service = std::make_unique<NodeDataService>(context);
   if (context.config.role == NodeRole::storage) {
     NEARCUT_RETURN_IF_ERROR(service->open_storage());

@@ -2,10 +2,11 @@
 
 #include <memory>
 
-#include "replica/data_service.h"
+#include "ingest/writable_data_service.h"
 
 namespace nearcut {
 
-[[nodiscard]] Result<std::unique_ptr<DataService>> create_data_service(NodeContext& context);
+[[nodiscard]] Result<std::unique_ptr<WritableDataService>> create_data_service(
+    NodeContext& context);
 
 }  // namespace nearcut

@@ -41,7 +41,6 @@ QueryService::QueryService(NodeContext& context, DataService& data, FilterResolv
   if (context.self.role == NodeRole::compute) {
     gateway_.emplace(context, plans_, scheduler_);
     add_query_routes(*gateway_);
-    add_job_routes(*gateway_);
     add_step_comparison_route(*gateway_);
     add_gateway_metrics();
   }

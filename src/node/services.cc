@@ -1,6 +1,7 @@
 #include "node/services.h"
 
 #include "gateway/filter_service.h"
+#include "gateway/job_service.h"
 #include "gateway/opendap/opendap_service.h"
 #include "gateway/routes.h"
 #include "gateway/web/static_files.h"
@@ -12,7 +13,7 @@ namespace nearcut {
 
 Status create_services(NodeContext& context, ServiceList& services) {
   NEARCUT_ASSIGN_OR_RETURN(auto data_service, create_data_service(context));
-  DataService& data = *data_service;
+  WritableDataService& data = *data_service;
   services.push_back(std::move(data_service));
   auto filter_service = std::make_unique<FilterService>(context, data);
   auto query_service = std::make_unique<QueryService>(
@@ -22,6 +23,7 @@ Status create_services(NodeContext& context, ServiceList& services) {
   services.push_back(std::move(query_service));
   if (gateway != nullptr) {
     services.push_back(create_opendap_service(*gateway, data));
+    services.push_back(create_job_service(*gateway, data));
     add_static_file_routes(context.http_server);
   }
   services.push_back(create_outage_check(context));

@@ -86,12 +86,14 @@ Status StorageService::start() {
   maintainer_.start();
   auditor_.start();
   controller_.start();
+  cell_receiver_.start();
   return {};
 }
 
 void StorageService::stop() {
   listing_pool_.stop();
   read_server_.stop();
+  cell_receiver_.stop();
   attempt_jobs_.stop();
   controller_.stop();
   auditor_.stop();

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "ingest/attempt_jobs.h"
+#include "ingest/cell_receiver.h"
 #include "ingest/upload_repair.h"
 #include "replica/catalog_controller.h"
 #include "replica/read_server.h"
@@ -77,6 +78,8 @@ class StorageService final : public Service {
   CatalogController controller_{{node_.config, node_.etcd, node_.catalog, catalog_,
                                  node_.membership, load_version_, node_.rpc}};
   AttemptJobs attempt_jobs_{node_.loop, node_.rpc, catalog_, resolver_, node_.disks};
+  CellReceiver cell_receiver_{
+      node_.rpc, catalog_, resolver_, *store_, node_.memory.ingest, node_.config.worker_threads};
   ReadServer read_server_;
   ThreadPool listing_pool_{"segment-list", 2};
 };

@@ -5,6 +5,7 @@
 #include "base/thread.h"
 #include "catalog/records/dataset_changes.h"
 #include "catalog/records/dataset_versions.h"
+#include "catalog/records/detached_jobs.h"
 #include "catalog/records/record_removal.h"
 #include "catalog/records/suffix_records.h"
 #include "catalog/replication/backup.h"
@@ -141,7 +142,8 @@ Status CatalogController::control_catalog() {
 /// `snapshot` must outlive the filter.
 RemovalFilter CatalogController::make_expiry_filter(const DataSnapshot& snapshot) {
   const auto is_aborted = [this, &snapshot](const IngestRecord& ingest) {
-    return expiry_timers_.is_expired(get_timer_id(ingest)) || is_ingest_ended(snapshot, ingest);
+    return (ingest.job_id().empty() && expiry_timers_.is_expired(get_timer_id(ingest))) ||
+           is_ingest_ended(snapshot, ingest);
   };
   const auto is_expired = [this, &snapshot, now = get_record_time()](const VersionRecord& version) {
     const VersionRetention retention{node_.config.version_retention,
@@ -149,8 +151,9 @@ RemovalFilter CatalogController::make_expiry_filter(const DataSnapshot& snapshot
     // An extended version stays readable without its record.
     const bool is_due = version.is_extended() ? now > retention.get_expiry_time(version)
                                               : expiry_timers_.is_expired(get_timer_id(version));
-    return (is_due && (!is_version_retained(snapshot, version) ||
-                       is_restore_tag_obsolete(snapshot, version))) ||
+    return (is_due && !is_version_pinned(list_active_jobs(snapshot), version) &&
+            (!is_version_retained(snapshot, version) ||
+             is_restore_tag_obsolete(snapshot, version))) ||
            is_version_purged(snapshot, version);
   };
   return {is_aborted, is_expired};

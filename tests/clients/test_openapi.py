@@ -118,6 +118,10 @@ def call_query_operations(call_operation):
     assert call_operation("getJobProfile", job_id="first")["roles"]
     assert call_operation("completeJob", job_id="first") == {}
     assert call_operation("cancelJob", job_id="failed")["error"]
+    job_id = call_operation("submitJob", {"query": query, "request_id": "first"})["job_id"]
+    wait_until(lambda: call_operation("getJobStatus", job_id=job_id)["result"], "the job completes")
+    assert call_operation("getJob", job_id=job_id)["statistics"]["stages"]
+    assert job_id in [job["job_id"] for job in call_operation("listJobs")["jobs"]]
 
 
 def call_dataset_operations(call_operation):

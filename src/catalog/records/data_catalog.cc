@@ -1,6 +1,7 @@
 #include "catalog/records/data_catalog.h"
 
 #include "catalog/records/catalog_format.h"
+#include "catalog/records/detached_jobs.pb.h"
 #include "net/handshake.h"
 
 #include <algorithm>
@@ -13,6 +14,7 @@ constexpr std::string_view kPlacementKind = "placement";
 constexpr std::string_view kDatasetKind = "datasets";
 constexpr std::string_view kRetiredVersionKind = "retired";
 constexpr std::string_view kIngestKind = "ingests";
+constexpr std::string_view kJobKind = "jobs";
 constexpr std::string_view kPinnedBlobKind = "blobs";
 constexpr int kMaxTransactionTryCount = 32;
 /// The current snapshot is replaced by a copy once it keeps more parsed records than this.
@@ -131,6 +133,9 @@ bool DataSnapshot::apply_change(const std::string& key, const KeyValue* entry) {
   }
   if (kind == kIngestKind) {
     return ingests[key].ParseFromString(entry->value);
+  }
+  if (kind == kJobKind) {
+    return ActiveJobRecord().ParseFromString(entry->value);
   }
   if (kind == kPinnedBlobKind) {
     pinned_blob_ids.insert(name);

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "catalog/records/data_transactions.h"
 #include "catalog/records/dataset_versions.h"
+#include "catalog/records/detached_jobs.h"
 #include "catalog/records/suffix_records.h"
 #include "catalog/replication/backup.h"
 #include "grid/tag_name.h"
@@ -251,7 +252,8 @@ bool is_version_purged(const DataSnapshot& snapshot, const VersionRecord& versio
 bool is_ingest_ended(const DataSnapshot& snapshot, const IngestRecord& ingest) {
   const DatasetRecord& record = snapshot.get_dataset(ingest.version().name());
   return record.last_version() >= ingest.version().version() ||
-         record.abort_count() > ingest.abort_count();
+         record.abort_count() > ingest.abort_count() ||
+         (!ingest.job_id().empty() && !find_active_job(snapshot, ingest.job_id()));
 }
 
 }  // namespace nearcut

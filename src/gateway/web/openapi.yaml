@@ -63,6 +63,19 @@ paths:
           description: Active jobs, then the newest finished ones
           content: {application/json: {schema: {$ref: "#/components/schemas/JobList"}}}
         default: *error
+    post:
+      operationId: submitJob
+      tags: [Jobs]
+      summary: Start a detached job, and answer once it is durable
+      x-role: read
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JobRequest"}}}
+      responses: &job_responses
+        "200":
+          description: The job
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: *error
   /v1/jobs/{job_id}:
     parameters:
       - {name: job_id, in: path, required: true, schema: &text {type: string}}
@@ -71,16 +84,21 @@ paths:
       tags: [Jobs]
       summary: Describe a job
       x-role: read
-      responses: &job_responses
-        "200":
-          description: The job
-          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
-        default: *error
+      responses: *job_responses
     delete:
       operationId: cancelJob
       tags: [Jobs]
       summary: Cancel a job unless it has completed or failed
       x-role: read
+      responses: *job_responses
+  /v1/jobs/{job_id}/status:
+    get:
+      operationId: getJobStatus
+      tags: [Jobs]
+      summary: Describe a detached job without its query and statistics, which is cheaper to poll
+      x-role: read
+      parameters:
+        - {name: job_id, in: path, required: true, schema: *text}
       responses: *job_responses
   /v1/jobs/{job_id}/profile:
     get:
@@ -949,21 +967,36 @@ components:
             properties: {name: *text, seconds: *number, measured_bytes_per_second: {type: [number, "null"]}}
         bottleneck: *text
         estimated_seconds: *number
+    JobRequest:
+      type: object
+      required: [query]
+      properties:
+        query: {$ref: "#/components/schemas/Query"}
+        request_id:
+          description: A user's requests with one id create one job, so that a request can be repeated.
+          type: string
+          minLength: 1
+          maxLength: 64
+        connections: {description: Divides the job as for this many connections, type: integer, minimum: 1, maximum: 64}
+        save_as: {description: The name of the dataset that the result becomes, type: string}
+        replace: {description: Permits an existing name in `save_as`, type: boolean}
+        lifetime_seconds: {description: The time after which that dataset is deleted, type: integer, minimum: 1}
     JobList:
       type: object
-      required: [jobs, unreachable_gateways]
+      required: [jobs, unreachable_gateways, has_history]
       properties:
         jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
         unreachable_gateways: *texts
+        has_history: {description: False if finished detached jobs are missing because etcd is unavailable, type: boolean}
     Job:
-      description: A list has only the required members.
+      description: A list lacks `query`, `statistics` and the error. Only a detached job has the members from `is_detached` on.
       type: object
       required: [job_id, user, state, gateway, submitted_at, elapsed_seconds, dataset, selected_bytes,
                  queue_position, completed_fraction]
       properties:
         job_id: *text
         user: *text
-        state: {enum: [planning, queued, running, completed, failed, refused, cancelled, disconnected]}
+        state: {enum: [planning, queued, running, waiting, completed, failed, refused, cancelled, disconnected]}
         gateway: *text
         submitted_at: {type: string, format: date-time}
         elapsed_seconds: *number
@@ -974,6 +1007,16 @@ components:
         query: {description: The query as submitted; null above 4 KiB, type: [object, "null"]}
         statistics: {oneOf: [$ref: "#/components/schemas/Statistics", type: "null"]}
         error: {type: [string, "null"]}
+        is_detached: {const: true}
+        error_code: {type: [string, "null"]}
+        waiting_reason: {type: [string, "null"]}
+        result_bytes: *count
+        saved_as: {type: [string, "null"]}
+        expires_at: {type: [string, "null"], format: date-time}
+        result:
+          description: The query that reads the result; null before the job has completed, and after the result has expired
+          type: [object, "null"]
+          properties: {dataset: *text, version: *count}
     Activity:
       description: Shares of the worker threads' time, which add up to 1, and the cores that a node's process used
       type: object

@@ -5,7 +5,7 @@ import { createElement } from "./dom.js";
 const STATES_BY_SEVERITY = {
   good: ["ready", "healthy", "complete", "completed"],
   active: ["planning", "running", "moving", "draining"],
-  warning: ["queued", "disconnected", "starting", "repairing", "degraded", "low memory"],
+  warning: ["queued", "waiting", "disconnected", "starting", "repairing", "degraded", "low memory"],
   bad: ["failed", "refused", "unreachable", "down", "excluded"],
 };
 

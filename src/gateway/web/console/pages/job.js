@@ -17,6 +17,7 @@ import { formatBytes, formatCount, formatDuration } from "../format.js";
 import { createPipelineDiagram } from "../plot/pipeline.js";
 import { startPolling } from "../tasks.js";
 import { createJobBadge } from "./job_list.js";
+import { createJobResultCard } from "./job_result.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
 const FINAL_STATES = ["completed", "failed", "refused", "cancelled"];
@@ -71,11 +72,13 @@ export function createJobPage(signal, jobId) {
   const cancelButton = createButton("Cancel job", cancelJob, { hidden: true });
   const refreshJob = async () => {
     const job = await requestJson(path, { signal });
-    const origin = [job.dataset, `user ${job.user}`, `gateway ${job.gateway}`].filter(Boolean);
+    const gateway = job.gateway && `gateway ${job.gateway}`;
+    const origin = [job.dataset, `user ${job.user}`, gateway].filter(Boolean);
     const query = job.query ? formatQueryDocument(job.query) : "Queries above 4 KiB are not kept.";
     summary.replaceChildren(createNote(origin.join(" · ")), createJobBadge(job));
-    failure.textContent = job.error;
+    failure.textContent = job.error ?? (job.waiting_reason && `Waiting: ${job.waiting_reason}`);
     cards.replaceChildren(
+      ...(job.is_detached && job.state === "completed" ? [createJobResultCard(job, signal)] : []),
       ...(job.statistics ? createStatisticsCards(job.statistics) : []),
       createCard("Query", createElement("pre", {}, query)),
     );

@@ -1,3 +1,5 @@
+#include "gateway/job_service.h"
+
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -6,8 +8,11 @@
 #include "executor/message_types.h"
 #include "executor/query.pb.h"
 #include "gateway/routes.h"
+#include "job/detached/job_submission.h"
+#include "job/detached/job_view.h"
 #include "job/job_profile.h"
 #include "job/job_records.h"
+#include "plan/query.h"
 #include "service/path_parameters.h"
 
 namespace nearcut {
@@ -19,6 +24,28 @@ constexpr std::size_t kDefaultFinishedCount = 20;
 constexpr std::size_t kMaxFinishedCount = 200;
 /// Every gateway has the cancellations, so a few suffice.
 constexpr std::size_t kCancellationSourceCount = 3;
+
+/// Leaves room for the other members of a submission.
+constexpr std::size_t kMaxSubmissionBytes = kMaxQueryBytes + 4 * kKibibyte;
+
+class JobService final : public Service {
+ public:
+  JobService(Gateway& gateway, WritableDataService& data);
+
+  Status start() override {
+    supervisor.start();
+    return {};
+  }
+
+  void stop() override {
+    gateway.jobs.stop_jobs();
+    supervisor.stop();
+  }
+
+  Gateway& gateway;
+  DetachedContext detached;
+  JobSupervisor supervisor{detached};
+};
 
 Result<RpcResponse> cancel_local_job(Gateway& gateway, const IncomingMessage& message) {
   NEARCUT_ASSIGN_OR_RETURN(const auto selector, parse_header<JobSelector>(message));
@@ -49,7 +76,9 @@ ClusterJobs collect_visible_jobs(Gateway& gateway, const User& user, const std::
   const std::string user_id = get_user_id(gateway.context.catalog, user.name);
   std::size_t finished_count = 0;
   for (ClusterJob& job : std::exchange(result.jobs, {})) {
+    // A listing takes a detached job from its record, and not from the tries of its owners.
     if ((is_admin || job.user_id == user_id) &&
+        (!job_id.empty() || !is_detached_job_id(job.key.job_id)) &&
         (job.is_active || finished_count++ < max_finished_count)) {
       result.jobs.push_back(std::move(job));
     }
@@ -75,13 +104,18 @@ Result<ClusterJob> find_job(Gateway& gateway, const HttpExchange& exchange) {
   return own_job != jobs.jobs.end() ? *own_job : jobs.jobs.front();
 }
 
-Result<Json> describe_job(Gateway& gateway, const HttpExchange& exchange) {
-  return find_job(gateway, exchange).map([](const ClusterJob& job) {
+Result<Json> describe_job(JobService& service, const HttpExchange& exchange, bool has_details) {
+  if (const std::string& job_id = exchange.get_path_parameter("job_id");
+      is_detached_job_id(job_id)) {
+    return describe_detached_job(service.detached, service.supervisor, exchange.get_user(), job_id,
+                                 has_details);
+  }
+  return find_job(service.gateway, exchange).map([](const ClusterJob& job) {
     return Json::parse(job.text);
   });
 }
 
-Status serve_job_list(Gateway& gateway, HttpExchange& exchange) {
+Status serve_job_list(JobService& service, HttpExchange& exchange) {
   std::size_t finished_count = kDefaultFinishedCount;
   if (const auto text = exchange.find_query_parameter("finished")) {
     NEARCUT_ASSIGN_OR_RETURN(finished_count, parse_index_parameter("finished", *text));
@@ -90,33 +124,72 @@ Status serve_job_list(Gateway& gateway, HttpExchange& exchange) {
                         kMaxFinishedCount);
     }
   }
-  const ClusterJobs jobs = collect_visible_jobs(gateway, exchange.get_user(), "", finished_count);
-  std::string summaries;
-  for (const ClusterJob& job : jobs.jobs) {
-    summaries += (summaries.empty() ? "" : ",") + job.text;
+  const User& user = exchange.get_user();
+  DetachedJobList list =
+      list_detached_jobs(service.detached, service.supervisor, user, finished_count);
+  const ClusterJobs attached = collect_visible_jobs(service.gateway, user, "", finished_count);
+  for (const ClusterJob& job : attached.jobs) {
+    (job.is_active ? list.active_jobs : list.finished_jobs).push_back(Json::parse(job.text));
   }
-  return exchange.send_response(
-      kJsonContentType, fmt::format(R"({{"jobs":[{}],"unreachable_gateways":{}}})", summaries,
-                                    format_json(jobs.unreachable_gateway_ids)));
+  Json jobs = Json::array();
+  for (std::vector<Json>* group : {&list.active_jobs, &list.finished_jobs}) {
+    std::ranges::stable_sort(*group, std::greater(), [](const Json& job) -> const std::string& {
+      return job.at("submitted_at").get_ref<const std::string&>();
+    });
+    std::ranges::move(*group, std::back_inserter(jobs));
+  }
+  return exchange.send_json({{"jobs", std::move(jobs)},
+                             {"unreachable_gateways", attached.unreachable_gateway_ids},
+                             {"has_history", list.has_history}});
 }
 
-Status serve_job(Gateway& gateway, HttpExchange& exchange) {
-  NEARCUT_ASSIGN_OR_RETURN(const Json job, describe_job(gateway, exchange));
+Status serve_submission(JobService& service, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(JobSubmission submission,
+                           exchange.read_json(kMaxSubmissionBytes).and_then(parse_job_submission));
+  HttpJobClient client(exchange);
+  NEARCUT_ASSIGN_OR_RETURN(const std::string job_id,
+                           submit_job(service.detached, client, std::move(submission)));
+  NEARCUT_ASSIGN_OR_RETURN(
+      const Json job, describe_detached_job(service.detached, service.supervisor,
+                                            exchange.get_user(), job_id, /*has_details=*/false));
   return exchange.send_json(job);
 }
 
-Status serve_completion(Gateway& gateway, HttpExchange& exchange) {
-  gateway.complete_job({exchange.get_user().name, exchange.get_path_parameter("job_id")});
+Status serve_job(JobService& service, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json job, describe_job(service, exchange, /*has_details=*/true));
+  return exchange.send_json(job);
+}
+
+Status serve_status(JobService& service, HttpExchange& exchange) {
+  if (const std::string& job_id = exchange.get_path_parameter("job_id");
+      !is_detached_job_id(job_id)) {
+    return make_error(ErrorCode::not_found,
+                      "job_id='{:.80}' is not that of a detached job; see `nearcut query --detach`",
+                      job_id);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Json job, describe_job(service, exchange, /*has_details=*/false));
+  return exchange.send_json(job);
+}
+
+Status serve_completion(JobService& service, HttpExchange& exchange) {
+  service.gateway.complete_job({exchange.get_user().name, exchange.get_path_parameter("job_id")});
   return exchange.send_json(Json::object());
 }
 
-Status serve_profile(Gateway& gateway, HttpExchange& exchange) {
-  NEARCUT_ASSIGN_OR_RETURN(const ClusterJob job, find_job(gateway, exchange));
-  return exchange.send_json(collect_job_profile(gateway.context, job));
+Status serve_profile(JobService& service, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const ClusterJob job, find_job(service.gateway, exchange));
+  return exchange.send_json(collect_job_profile(service.gateway.context, job));
 }
 
-Status serve_cancellation(Gateway& gateway, HttpExchange& exchange) {
-  NEARCUT_ASSIGN_OR_RETURN(Json job, describe_job(gateway, exchange));
+Status serve_cancellation(JobService& service, HttpExchange& exchange) {
+  Gateway& gateway = service.gateway;
+  if (const std::string& job_id = exchange.get_path_parameter("job_id");
+      is_detached_job_id(job_id)) {
+    // Its owner stops the job when it sees that the record has ended.
+    NEARCUT_RETURN_IF_ERROR(cancel_detached_job(service.detached, exchange.get_user(), job_id));
+    return serve_job(service, exchange);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(Json job, describe_job(service, exchange, /*has_details=*/true));
   for (const JobState state : {JobState::completed, JobState::failed}) {
     if (job["state"] == get_job_state_name(state)) {
       return exchange.send_json(job);
@@ -141,6 +214,30 @@ Status serve_cancellation(Gateway& gateway, HttpExchange& exchange) {
   }
   job["state"] = get_job_state_name(JobState::cancelled);
   return exchange.send_json(job);
+}
+
+JobService::JobService(Gateway& gateway, WritableDataService& data)
+    : gateway(gateway), detached(gateway, data) {
+  const auto add_request = [&](MessageType type, auto* handler) {
+    gateway.context.rpc.set_handler(
+        type, [&gateway, handler](const IncomingMessage& request, const Rpc::Responder& respond) {
+          respond(handler(gateway, request));
+        });
+  };
+  add_request(kCancelJob, cancel_local_job);
+  add_request(kListCancellations, list_local_cancellations);
+
+  const auto add_route = [&](std::string_view method, std::string_view pattern, auto* handler) {
+    gateway.context.http_server.add_route(method, pattern, Role::read,
+                                          std::bind_front(handler, std::ref(*this)));
+  };
+  add_route("GET", "/v1/jobs", serve_job_list);
+  add_route("POST", "/v1/jobs", serve_submission);
+  add_route("GET", "/v1/jobs/{job_id}", serve_job);
+  add_route("GET", "/v1/jobs/{job_id}/status", serve_status);
+  add_route("GET", "/v1/jobs/{job_id}/profile", serve_profile);
+  add_route("DELETE", "/v1/jobs/{job_id}", serve_cancellation);
+  add_route("POST", "/v1/jobs/{job_id}/completion", serve_completion);
 }
 
 }  // namespace
@@ -170,25 +267,8 @@ void fetch_cancellations(Gateway& gateway) {
   }
 }
 
-void add_job_routes(Gateway& gateway) {
-  const auto add_request = [&](MessageType type, auto* handler) {
-    gateway.context.rpc.set_handler(
-        type, [&gateway, handler](const IncomingMessage& request, const Rpc::Responder& respond) {
-          respond(handler(gateway, request));
-        });
-  };
-  add_request(kCancelJob, cancel_local_job);
-  add_request(kListCancellations, list_local_cancellations);
-
-  const auto add_route = [&](std::string_view method, std::string_view pattern, auto* handler) {
-    gateway.context.http_server.add_route(method, pattern, Role::read,
-                                          std::bind_front(handler, std::ref(gateway)));
-  };
-  add_route("GET", "/v1/jobs", serve_job_list);
-  add_route("GET", "/v1/jobs/{job_id}", serve_job);
-  add_route("GET", "/v1/jobs/{job_id}/profile", serve_profile);
-  add_route("DELETE", "/v1/jobs/{job_id}", serve_cancellation);
-  add_route("POST", "/v1/jobs/{job_id}/completion", serve_completion);
+std::unique_ptr<Service> create_job_service(Gateway& gateway, WritableDataService& data) {
+  return std::make_unique<JobService>(gateway, data);
 }
 
 }  // namespace nearcut

@@ -1,0 +1,79 @@
+"""Submits detached jobs through the command line, and compares their results."""
+
+import contextlib
+import copy
+import json
+import uuid
+from pathlib import Path
+
+import xarray as xr
+
+from harness.cluster import wait_until
+from harness.gateway import add_user
+
+
+def write_query(cluster, query):
+    path = cluster.directory / f"query-{uuid.uuid4().hex}.json"
+    path.write_text(json.dumps(query))
+    return path
+
+
+def submit_job(cluster, query, *options):
+    return cluster.run("query", write_query(cluster, query), "--detach", *options).stdout.strip()
+
+
+def show_job(cluster, job_id):
+    """Returns {} while no gateway answers."""
+    return json.loads(cluster.run("job", "show", job_id, "--json", check=False).stdout or "{}")
+
+
+def wait_for_job(cluster, job_id, condition, description):
+    """Returns the job once it satisfies `condition`."""
+
+    def find_job():
+        job = show_job(cluster, job_id)
+        return job and condition(job) and job
+
+    return wait_until(find_job, description)
+
+
+def write_result(cluster, *arguments):
+    """Runs `nearcut` with an output option, and loads that file without decoding."""
+    path = cluster.directory / f"result-{uuid.uuid4().hex}.nc"
+    cluster.run(*arguments, "-o", path)
+    result = xr.load_dataset(path, decode_cf=False)
+    path.unlink()
+    return result
+
+
+def assert_same_result(actual, expected, has_attributes=True):
+    """A saved dataset has other global attributes than the query's result."""
+    (xr.testing.assert_identical if has_attributes else xr.testing.assert_equal)(actual, expected)
+    for name, variable in expected.variables.items():
+        assert actual[name].values.tobytes() == variable.values.tobytes(), name
+
+
+def list_cell_logs(cluster):
+    return [
+        path
+        for node in cluster.get_nodes("storage")
+        for path in Path(node["data_dir"]).glob("cells/*")
+    ]
+
+
+def add_user_view(cluster, name, *options):
+    """Returns `cluster` as a new user's command line sees it, and that user's gateway clients."""
+    gateways = add_user(cluster, name, *options)
+    view = copy.copy(cluster)
+    path = cluster.directory / f"{name}.json"
+    path.write_text(json.dumps(cluster.read_config() | {"token": gateways[0].token}))
+    view.environment = cluster.environment | {"NEARCUT_CONFIG": str(path)}
+    return view, gateways
+
+
+@contextlib.contextmanager
+def hold_slot(gateway, dataset):
+    """Keeps a large query of the gateway's user running, by not reading its result."""
+    with contextlib.closing(gateway.start_query({"dataset": dataset})) as stream:
+        stream.skip_to_frame("buffer")
+        yield
