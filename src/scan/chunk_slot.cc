@@ -52,7 +52,11 @@ Status ChunkSlot::load_chunk(const EncodedChunk& chunk, const ChunkUse& use,
   const bool is_cropped = chunk.form == ChunkForm::cropped;
   const bool is_repeated = region_ == use.chunk_region;
   const std::size_t element_bytes = get_element_bytes(use.type);
-  *this = ChunkSlot(storage_);
+  origin_ = Origin::substituted;
+  frames_.panel_count = 0;
+  loaded_cells_ = {};
+  selection_.words = nullptr;
+  validity_.words = nullptr;
   scope_ = chunk.scope;
   type_ = use.type;
   constraints_ = use.constraints;
@@ -71,39 +75,51 @@ Status ChunkSlot::load_chunk(const EncodedChunk& chunk, const ChunkUse& use,
     return {};
   }
   origin_ = Origin::stored;
-  const std::optional<ChunkFrames> frames = parse_chunk_frames(chunk.bytes);
-  if (!frames || frames->element_bytes != element_bytes ||
-      frames->row_count * frames->column_count * element_bytes != storage_.size() ||
-      std::cmp_not_equal(frames->column_count, region_.lon.size())) {
-    // A Blosc frame, or one with joined rows, is decompressed whole.
-    NEARCUT_ASSIGN_OR_RETURN(values_,
-                             decode_chunk(chunk.bytes, element_bytes, storage_, use.is_selected));
-    statistics.decompressed_bytes += storage_.size();
-    loaded_cells_ = use.stored_cells;
-    return {};
+  layers_ = chunk.layers != nullptr ? std::optional(*chunk.layers) : std::nullopt;
+  if (chunk.frames != nullptr) {
+    return load_frames(*chunk.frames, chunk.is_retained, use, is_repeated, statistics);
   }
+  const std::optional<ChunkFrames> frames = parse_chunk_frames(chunk.bytes);
+  if (frames && frames->element_bytes == element_bytes &&
+      frames->row_count * frames->column_count * element_bytes == storage_.size() &&
+      std::cmp_equal(frames->column_count, region_.lon.size())) {
+    return load_frames(*frames, chunk.is_retained, use, is_repeated, statistics);
+  }
+  // A Blosc frame, or one with joined rows, is decompressed whole.
+  NEARCUT_ASSIGN_OR_RETURN(values_,
+                           decode_chunk(chunk.bytes, element_bytes, storage_, use.is_selected));
+  statistics.decompressed_bytes += storage_.size();
+  loaded_cells_ = use.stored_cells;
+  return {};
+}
+
+Status ChunkSlot::load_frames(const ChunkFrames& frames, bool is_retained, const ChunkUse& use,
+                              bool is_repeated, ReadStatistics& statistics) {
   Region cells = use.stored_cells;
-  cells.lon = intersect_ranges(cells.lon, shift_range(frames->get_columns(), region_.lon.begin));
+  cells.lon = intersect_ranges(cells.lon, shift_range(frames.get_columns(), region_.lon.begin));
   if (!contains_range(cells.lon, use.requested_cells.lon)) {
-    return make_malformed_frame_error(chunk.bytes, storage_.size());
+    return make_frame_error();
   }
   const Region needed_cells = intersect_regions(use.needed_cells, cells);
-  if ((use.is_visited || (use.is_selected ? has_only_levels(*frames) : use.is_copied_once)) &&
-      chunk.bytes.size() <= storage_.size()) {
-    // Only a later region in the same chunk would need the frame again.
-    if (use.is_copied_once && needed_cells == use.stored_cells) {
+  if ((use.is_visited || (use.is_selected ? has_only_levels(frames) : use.is_copied_once)) &&
+      count_joined_bytes(frames) <= storage_.size()) {
+    frames_ = frames;
+    if (is_retained) {
+      origin_ = Origin::retained_frames;
+    } else if (use.is_copied_once && needed_cells == use.stored_cells) {
+      // Only a later region in the same chunk would need the frame again.
       origin_ = Origin::unowned_frame;
-      frame_ = chunk.bytes;
     } else {
-      store_frame(chunk.bytes);
+      store_frames();
     }
     selection_.window = get_window(needed_cells);
   } else {
     // A chunk that is loaded twice probably serves many small regions.
     cells = is_repeated ? cells : needed_cells;
-    NEARCUT_RETURN_IF_ERROR(decode_cells(
-        *frames, cells, storage_.data() + get_first_cell_index(region_, cells) * element_bytes,
-        region_.lon.size(), statistics));
+    NEARCUT_RETURN_IF_ERROR(
+        decode_cells(frames, cells,
+                     storage_.data() + get_first_cell_index(region_, cells) * values_.element_bytes,
+                     region_.lon.size(), statistics));
   }
   loaded_cells_ = cells;
   return {};
@@ -113,7 +129,7 @@ std::optional<EncodedChunk> ChunkSlot::find_encoded_chunk(const Region& cells,
                                                           ReadStatistics& statistics) const {
   if (is_compressed()) {
     statistics.decompressed_bytes += get_decoded_bytes(get_window(cells));
-    return EncodedChunk{ChunkForm::compressed, frame_, scope_};
+    return EncodedChunk{ChunkForm::compressed, {}, scope_, &frames_};
   }
   if (values_.layout == ValueLayout::constant) {
     return EncodedChunk{ChunkForm::constant, values_.bytes, scope_};
@@ -123,7 +139,14 @@ std::optional<EncodedChunk> ChunkSlot::find_encoded_chunk(const Region& cells,
 
 void ChunkSlot::release_frame() {
   if (origin_ == Origin::unowned_frame) {
-    frame_ = {};
+    frames_.panel_count = 0;
+    loaded_cells_ = {};
+  }
+}
+
+void ChunkSlot::discard_retained_frames() {
+  if (origin_ == Origin::retained_frames) {
+    frames_.panel_count = 0;
     loaded_cells_ = {};
   }
 }
@@ -140,15 +163,30 @@ bool ChunkSlot::borrow_chunk(const ChunkSlot& lender, const ChunkUse& use,
     // Nothing calls release_frame() before `lender` changes, so the frame is copied or decoded now.
     ChunkUse owning_use = use;
     owning_use.is_copied_once = false;
-    return load_chunk({ChunkForm::compressed, lender.frame_, lender.scope_}, owning_use, statistics)
+    return load_chunk({ChunkForm::compressed, {}, lender.scope_, &lender.frames_}, owning_use,
+                      statistics)
         .has_value();
   }
+  borrow_contents(lender);
+  statistics.shared_bytes += use.requested_cells.get_cell_count() * values_.element_bytes;
+  return true;
+}
+
+void ChunkSlot::borrow_frames(const ChunkSlot& lender, ChunkScope scope) {
+  borrow_contents(lender);
+  values_.bytes = storage_;
+  if (std::exchange(scope_, scope) != scope) {
+    for (Panel& panel : frames_.panels) {
+      panel.lower = {};
+    }
+  }
+}
+
+void ChunkSlot::borrow_contents(const ChunkSlot& lender) {
   const MutableByteSpan storage = storage_;
   *this = lender;
   storage_ = storage;
   origin_ = Origin::borrowed;
-  statistics.shared_bytes += use.requested_cells.get_cell_count() * values_.element_bytes;
-  return true;
 }
 
 void ChunkSlot::discard_borrowed_chunk() {
@@ -161,7 +199,7 @@ void ChunkSlot::discard_borrowed_chunk() {
 Status ChunkSlot::copy_cells(const Region& cells, std::byte* destination, std::int64_t row_stride,
                              ReadStatistics& statistics) {
   if (is_compressed()) {
-    return decode_cells(*parse_chunk_frames(frame_), cells, destination, row_stride, statistics);
+    return decode_cells(frames_, cells, destination, row_stride, statistics);
   }
   nearcut::copy_cells(values_, region_, cells, destination, row_stride);
   return {};
@@ -193,15 +231,14 @@ bool ChunkSlot::copy_validity(DataType type, const Packing& packing, const Regio
 
 Status ChunkSlot::select_cells(CellSelector& selector, const Region& cells, BitmapRows destination,
                                ReadStatistics& statistics) {
-  if (is_compressed() && selection_.words == nullptr &&
-      !has_only_levels(*parse_chunk_frames(frame_))) {
-    // A visit has kept a frame that must be decoded into the storage that holds it.
-    const Block frame = allocate_padded_block(frame_.size());
-    std::ranges::copy(std::exchange(frame_, {}), frame.data());
-    NEARCUT_RETURN_IF_ERROR(
-        decode_cells(*parse_chunk_frames(frame.get_bytes()), loaded_cells_,
-                     storage_.data() + get_first_cell_index(region_, loaded_cells_),
-                     region_.lon.size(), statistics));
+  if (is_compressed() && selection_.words == nullptr && !has_only_levels(frames_)) {
+    // A visit has kept frames that may lie in the storage into which they are decoded.
+    const Block bytes = allocate_padded_block(count_joined_bytes(frames_));
+    const ChunkFrames frames = join_frames(frames_, bytes.data());
+    frames_.panel_count = 0;
+    NEARCUT_RETURN_IF_ERROR(decode_cells(
+        frames, loaded_cells_, storage_.data() + get_first_cell_index(region_, loaded_cells_),
+        region_.lon.size(), statistics));
   }
   if (!is_compressed()) {
     selector.select_cells(values_, region_, cells, destination);
@@ -213,12 +250,11 @@ Status ChunkSlot::select_cells(CellSelector& selector, const Region& cells, Bitm
   const ByteSet& selected_bytes = selector.get_selected_bytes(cells.time.begin);
   if (selection_.words == nullptr || selection_.selected_bytes != selected_bytes) {
     if (origin_ == Origin::borrowed) {
-      store_frame(frame_);  // Readers with the same constraint can then borrow this selection.
+      store_frames();  // Readers with the same constraint can then borrow this selection.
     }
     strips::Word* const words = get_bitmap();
-    if (!select_frame_levels(*parse_chunk_frames(frame_), selection_.window, selected_bytes,
-                             words)) {
-      return make_malformed_frame_error(frame_, storage_.size());
+    if (!select_frame_levels(frames_, selection_.window, selected_bytes, words)) {
+      return make_frame_error();
     }
     selection_ = {selection_.window, selected_bytes, words};
     statistics.decompressed_bytes += get_decoded_bytes(selection_.window);
@@ -231,10 +267,14 @@ strips::Word* ChunkSlot::get_bitmap() const {
   return reinterpret_cast<strips::Word*>(storage_.data() + get_bitmap_offset(storage_.size()));
 }
 
-void ChunkSlot::store_frame(ByteSpan frame) {
-  std::memcpy(storage_.data(), frame.data(), frame.size());
-  frame_ = storage_.first(frame.size());
+void ChunkSlot::store_frames() {
+  frames_ = join_frames(frames_, storage_.data());
   origin_ = Origin::stored;
+}
+
+tl::unexpected<Error> ChunkSlot::make_frame_error() const {
+  return make_error(ErrorCode::data_loss, "malformed frame in a chunk of {} bytes",
+                    storage_.size());
 }
 
 void ChunkSlot::copy_bits(const strips::Word* words, const Region& cells,
@@ -263,8 +303,7 @@ Status ChunkSlot::decode_cells(const ChunkFrames& frames, const Region& cells,
                                ReadStatistics& statistics) {
   const strips::Window window = get_window(cells);
   if (!decode_frames(frames, window, destination, row_stride, get_bitmap())) {
-    return make_error(ErrorCode::data_loss, "malformed frame in a chunk of {} bytes",
-                      storage_.size());
+    return make_frame_error();
   }
   if (const std::optional<FramesSummary> summary = summarize_frames(frames, type_)) {
     validity_ = {window, *summary, get_bitmap()};

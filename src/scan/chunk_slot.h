@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/result.h"
+#include "scan/encoded_chunk.h"
 #include "storage/codec/cell_selection.h"
-#include "storage/codec/chunk_frames.h"
 #include "storage/codec/chunk_values.h"
 #include "storage/read_statistics.h"
 #include "storage/segment_scan.h"
@@ -49,11 +49,13 @@ class ChunkSlot {
   [[nodiscard]] bool has_cells(const Region& cells) const;
   /// Constant and cropped chunks are valid only for their reader's constraints and region.
   [[nodiscard]] bool can_share_cells(const Region& cells) const {
-    return origin_ == Origin::stored && has_cells(cells);
+    return (origin_ == Origin::stored || origin_ == Origin::retained_frames) && has_cells(cells);
   }
-  [[nodiscard]] bool is_compressed() const { return !frame_.empty(); }
+  [[nodiscard]] bool is_compressed() const { return frames_.panel_count > 0; }
 
   [[nodiscard]] ChunkScope get_scope() const { return scope_; }
+  /// Returns what defines the layers of a compressed chunk, if its source has stated that.
+  [[nodiscard]] const std::optional<ShardLayers>& get_layers() const { return layers_; }
   /// Returns the scope of the values that copy_cells() writes.
   [[nodiscard]] ChunkScope get_decoded_scope() const {
     return scope_ == ChunkScope::kept_exactly ? ChunkScope::kept_superset : scope_;
@@ -64,12 +66,15 @@ class ChunkSlot {
   [[nodiscard]] std::optional<EncodedChunk> find_encoded_chunk(const Region& cells,
                                                                ReadStatistics& statistics) const;
 
-  /// May refer to `chunk.bytes` until release_frame().
+  /// May refer to the frames of `chunk` until release_frame() or, if they are retained, until
+  /// discard_retained_frames().
   [[nodiscard]] Status load_chunk(const EncodedChunk& chunk, const ChunkUse& use,
                                   ReadStatistics& statistics);
 
   /// Drops the cells if load_chunk() has not copied their frame. Their validity stays available.
   void release_frame();
+  /// Drops the cells if they lie in retained frames.
+  void discard_retained_frames();
 
   /// Returns true if the form and scope of the chunk allow another reader's `use`.
   [[nodiscard]] bool can_lend_chunk(const ChunkUse& use) const;
@@ -82,6 +87,9 @@ class ChunkSlot {
   /// `lender.can_lend_chunk(use)`. Returns false if the frame is malformed.
   [[nodiscard]] bool borrow_chunk(const ChunkSlot& lender, const ChunkUse& use,
                                   ReadStatistics& statistics);
+  /// Like borrow_chunk(), for a visit. `scope` is that of `lender` or, if that is complete and has
+  /// layers, the result of choose_layers() for the borrower.
+  void borrow_frames(const ChunkSlot& lender, ChunkScope scope);
   void discard_borrowed_chunk();
 
   /// Like nearcut::copy_cells().
@@ -98,7 +106,13 @@ class ChunkSlot {
                                     BitmapRows destination, ReadStatistics& statistics);
 
  private:
-  enum class Origin : std::uint8_t { substituted, stored, borrowed, unowned_frame };
+  enum class Origin : std::uint8_t {
+    substituted,
+    stored,
+    borrowed,
+    unowned_frame,
+    retained_frames
+  };
 
   /// The last result of strips::select_levels(), unless `words` is null.
   struct Selection {
@@ -116,7 +130,12 @@ class ChunkSlot {
 
   /// Returns this slot's memory for the words of either a Selection or a Validity.
   [[nodiscard]] strips::Word* get_bitmap() const;
-  void store_frame(ByteSpan frame);
+  [[nodiscard]] Status load_frames(const ChunkFrames& frames, bool is_retained, const ChunkUse& use,
+                                   bool is_repeated, ReadStatistics& statistics);
+  /// Copies `frames_` into `storage_`.
+  void store_frames();
+  void borrow_contents(const ChunkSlot& lender);
+  [[nodiscard]] tl::unexpected<Error> make_frame_error() const;
   void copy_bits(const strips::Word* words, const Region& cells, BitmapRows destination) const;
   [[nodiscard]] strips::Window get_window(const Region& cells) const;
   [[nodiscard]] std::uint64_t get_decoded_bytes(const strips::Window& window) const;
@@ -129,8 +148,9 @@ class ChunkSlot {
   ChunkScope scope_ = ChunkScope::complete;
   DataType type_ = DataType::uint8;
   const ScopeConstraints* constraints_ = nullptr;
-  /// If not empty, it replaces the bytes of `values_`.
-  ByteSpan frame_;
+  /// If it has panels, it replaces the bytes of `values_`.
+  ChunkFrames frames_;
+  std::optional<ShardLayers> layers_;
   ChunkValues values_;
   /// The cells that `values_` spans, and those among them that are available.
   Region region_;

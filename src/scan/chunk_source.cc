@@ -33,7 +33,7 @@ class LocalChunkSource final : public ChunkSource {
     if (segment.scan != part.scan) {
       open_segment(part.scan, segment);
     }
-    if (!segment.local) {
+    if (!segment.local || segment.has_failed) {
       return tl::make_unexpected(Error{ErrorCode::not_found});
     }
     if (read_buffer_.empty()) {
@@ -45,9 +45,7 @@ class LocalChunkSource final : public ChunkSource {
     }
     Status status =
         segment.local->read_chunks(row, read_buffer_.get_bytes(), context_.statistics, consume);
-    if (!status) {
-      segment.local.reset();
-    }
+    segment.has_failed = !status;
     return status;
   }
 
@@ -57,6 +55,8 @@ class LocalChunkSource final : public ChunkSource {
     /// Absent if this node has no intact replica.
     std::optional<LocalSegment> local;
     Region cells;
+    /// `local` then only keeps the retained frames that it has delivered.
+    bool has_failed = false;
   };
 
   void open_segment(const std::shared_ptr<const SegmentScan>& scan, OpenSegment& segment) const {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "scan/encoded_chunk.h"
 #include "scan/read_layout.h"
 #include "storage/chunk_grid.h"
 #include "storage/read_statistics.h"

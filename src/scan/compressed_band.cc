@@ -34,10 +34,10 @@ strips::Window get_window(const ChunkVisit& visit) {
 }
 
 /// Returns true if the frames have the shape of the chunk and hold its requested cells.
-bool has_requested_cells(const std::optional<ChunkFrames>& frames, std::size_t element_bytes,
+bool has_requested_cells(const ChunkFrames* frames, std::size_t element_bytes,
                          const ChunkVisit& visit) {
   const IndexRange columns = get_window(visit).columns;
-  return frames && frames->element_bytes == element_bytes &&
+  return frames != nullptr && frames->element_bytes == element_bytes &&
          std::cmp_equal(frames->row_count, visit.chunk_region.lat.size()) &&
          std::cmp_equal(frames->column_count, visit.chunk_region.lon.size()) &&
          intersect_ranges(frames->get_columns(), columns) == columns;
@@ -130,8 +130,7 @@ bool CompressedBand::select_variable(CellSelector& selector, const ChunkVisit& v
                                visit.cells.get_cell_count());
   if (chunk.form == ChunkForm::cropped) {
     std::memcpy(values.data(), chunk.bytes.data(), values.size());
-  } else if (const auto frames = parse_chunk_frames(chunk.bytes);
-             !has_requested_cells(frames, 1, visit)) {
+  } else if (const ChunkFrames* frames = chunk.frames; !has_requested_cells(frames, 1, visit)) {
     return false;
   } else if (has_only_levels(*frames)) {
     return select_frame_levels(*frames, window, selector.get_selected_bytes(visit.cells.time.begin),
@@ -156,7 +155,7 @@ bool CompressedBand::select_cells(const ChunkVisit& visit, bool is_exact, const 
   const auto [first, added] = arrays_.selections;
   for (std::size_t index = 0; index < selectors_.size(); ++index) {
     const EncodedChunk& chunk = visit.variables[scan_.constraints[index].variable_index];
-    if (chunk.bytes.empty() && !is_exact) {
+    if (chunk.form == ChunkForm::constant && chunk.bytes.empty() && !is_exact) {
       return false;
     }
     // A constant one satisfies its constraint unless is_excluded().
@@ -187,15 +186,13 @@ Status CompressedBand::add_chunk(const ChunkVisit& visit) {
   first_index_ = visit.chunk_region.lat.begin - lat_offset_;
   for (std::size_t column = 0; column < scan_indices_.size() && is_valid; ++column) {
     const EncodedChunk& chunk = visit.variables[scan_indices_[column]];
-    const bool is_compressed = chunk.form == ChunkForm::compressed;
-    const std::optional<ChunkFrames> frames =
-        is_compressed ? parse_chunk_frames(chunk.bytes) : std::nullopt;
     const Packing& packing =
         get_variable(scan_, scan_indices_[column]).get_packing(visit.cells.time.begin);
-    is_valid = (!is_compressed || has_requested_cells(frames, 2, visit)) &&
-               arrays_.bands[column].add_chunk({chunk, frames ? &*frames : nullptr, packing, window,
-                                                visit.column_offset - window.columns.begin,
-                                                selection, arrays_.cells});
+    is_valid =
+        (chunk.form != ChunkForm::compressed || has_requested_cells(chunk.frames, 2, visit)) &&
+        arrays_.bands[column].add_chunk({chunk, packing, window,
+                                         visit.column_offset - window.columns.begin, selection,
+                                         arrays_.cells});
   }
   return is_valid
              ? Status()

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "grid/time_segments.h"
+#include "scan/encoded_chunk.h"
 #include "storage/quality_layers.h"
 #include "storage/shard_descriptor.h"
 #include "stream/buffer.h"

@@ -1,7 +1,6 @@
 #include "scan/frame_reader.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace nearcut {
 namespace {
@@ -159,21 +158,22 @@ Result<ByteSpan> FrameReader::read_frame(std::int64_t frame_index, std::byte* de
   const FrameLocation location = metadata.frames[frame_index];
   const MutableByteSpan stored(destination, location.stored_bytes);
   const auto verify_stored = [&] { return verify_frame(metadata, frame_index, stored); };
+  const auto read_stored = [&] {
+    ++read_count_;
+    statistics.read_bytes += stored.size();
+    return file_->read_at(location.offset, stored).and_then(verify_stored);
+  };
   SeriesBuffer* const series = find_series(frame_index);
   if (series != nullptr && !series->has_frame(location) && stored.size() <= series->capacity) {
     fill_buffer(*series, frame_index, is_needed, statistics);
   }
-  Status status;
-  if (series != nullptr && series->has_frame(location)) {
-    std::memcpy(destination,
-                &buffer_[series->buffer_offset + (location.offset - series->file_offset)],
-                stored.size());
-  } else {
-    ++read_count_;
-    statistics.read_bytes += stored.size();
-    status = file_->read_at(location.offset, stored);
-  }
-  Result<ByteSpan> frame = status.and_then(verify_stored);
+  Result<ByteSpan> frame =
+      series != nullptr && series->has_frame(location)
+          ? verify_frame(
+                metadata, frame_index,
+                buffer_.subspan(series->buffer_offset + location.offset - series->file_offset,
+                                stored.size()))
+          : read_stored();
   if (frame || metadata.format_version < kShardFormatVersion || !is_restorable(frame.error())) {
     return frame;
   }

@@ -46,8 +46,8 @@ class FrameReader {
   /// Returns true if the next read needs the disk although an earlier one did not.
   [[nodiscard]] bool detect_eviction(std::int64_t frame_index);
 
-  /// Writes the stored bytes of a frame to `destination`, and returns the frame. Restores it from
-  /// the parity if necessary.
+  /// Returns the verified frame, either at `destination` or in the buffer of its series, where it
+  /// stays until another frame of that series is read. Restores it from the parity if necessary.
   [[nodiscard]] Result<ByteSpan> read_frame(std::int64_t frame_index, std::byte* destination,
                                             const ChunkPredicate& is_needed,
                                             ReadStatistics& statistics);

@@ -4,12 +4,10 @@
 
 namespace nearcut {
 
-LayerChoice choose_layers(const SegmentScan& scan, const ShardMetadata& shard) {
-  if (!shard.layers) {
-    return {};
-  }
-  const auto [variable_index, upper_range] = shard.layers->rule;
-  ShardKey quality_key = shard.descriptor.key;
+LayerChoice choose_layers(const SegmentScan& scan, std::size_t shard_index,
+                          const ShardLayers& layers) {
+  const auto [variable_index, upper_range] = layers.rule;
+  ShardKey quality_key = scan.shards[shard_index].key;
   quality_key.variable_index = variable_index;
   const auto is_on_quality = [&](const ShardConstraint& entry) {
     return scan.shards[entry.constraint.variable_index].key == quality_key;
@@ -24,8 +22,7 @@ LayerChoice choose_layers(const SegmentScan& scan, const ShardMetadata& shard) {
     return {};
   }
   const ByteSet lower_bytes = ~get_range_bytes(upper_range);
-  const ByteSet member_bytes =
-      get_range_bytes({upper_range.first, shard.layers->last_member_quality});
+  const ByteSet member_bytes = get_range_bytes({upper_range.first, layers.last_member_quality});
   bool is_exact = std::ranges::count_if(scan.constraints, is_on_quality) == 1;
   for (const Packing& packing : quality->packings) {
     const ByteSet kept_bytes = compute_selected_bytes(type, packing, quality->constraint);

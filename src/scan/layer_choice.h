@@ -3,9 +3,9 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "scan/encoded_chunk.h"
 #include "storage/segment_scan.h"
 #include "storage/shard_metadata.h"
-#include "stream/encoded_chunk.h"
 
 namespace nearcut {
 
@@ -22,7 +22,8 @@ struct LayerChoice {
 };
 
 /// Compares the stored qualities that the constraint keeps under each of its packings with those
-/// that `shard`, one of `scan`, records for its upper layer.
-[[nodiscard]] LayerChoice choose_layers(const SegmentScan& scan, const ShardMetadata& shard);
+/// that a replica of shard `shard_index` of `scan` records in `layers` for its upper layer.
+[[nodiscard]] LayerChoice choose_layers(const SegmentScan& scan, std::size_t shard_index,
+                                        const ShardLayers& layers);
 
 }  // namespace nearcut

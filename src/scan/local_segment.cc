@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "storage/codec/chunk_codec.h"
 #include "storage/codec/strip_selection.h"
 #include "storage/segment_store.h"
 #include "storage/shard_chunks.h"
@@ -64,7 +65,11 @@ Status LocalSegment::open_shard(SegmentStore& store, std::size_t shard_index) {
     report_bad_shard_(expected, *error);
   }
   Shard& shard = shards_[shard_index];
-  shard.layers = choose_layers(*scan_, file->get_metadata());
+  const ShardMetadata& metadata = file->get_metadata();
+  if (metadata.layers) {
+    shard.layers = choose_layers(*scan_, shard_index, *metadata.layers);
+  }
+  shard.whole_chunk = describe_panels(metadata, {0, metadata.panel_count});
   shard.reader.emplace(std::move(file),
                        shard.layers.scope == ChunkScope::complete ? Layer::lower : Layer::upper);
   if (!membership_index_ && shard.layers.scope == ChunkScope::kept_exactly &&
@@ -133,6 +138,7 @@ Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
     assign_buffers();
   }
   ChunkPosition position = row.first;
+  ChunkFrames frames;
   for (std::int64_t index = 0; index < row.chunk_count && status; ++index, ++position.lon) {
     const std::int64_t chunk_index = grid_.get_stored_index(position);
     if (is_skipped(row.shard_index, chunk_index)) {
@@ -145,12 +151,8 @@ Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
           index, {ChunkForm::constant,
                   std::as_bytes(std::span(&value, 1)).first(get_element_bytes(descriptor.type))});
     } else {
-      status =
-          read_frames(row.shard_index, position, buffer.data(), statistics)
-              .and_then([&](ByteSpan frames) {
-                return consume(index, {ChunkForm::compressed, frames,
-                                       shard.reader ? shard.layers.scope : ChunkScope::selection});
-              });
+      status = read_frames(row.shard_index, position, buffer.data(), frames, statistics)
+                   .and_then([&](const EncodedChunk& chunk) { return consume(index, chunk); });
     }
   }
   const std::optional<Error> corrected_error = shards_[source_index].reader->take_corrected_error();
@@ -160,47 +162,68 @@ Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
   return status;
 }
 
-Result<ByteSpan> LocalSegment::read_frames(std::size_t shard_index, const ChunkPosition& position,
-                                           std::byte* buffer, ReadStatistics& statistics) {
+Result<EncodedChunk> LocalSegment::read_frames(std::size_t shard_index,
+                                               const ChunkPosition& position,
+                                               std::byte* const buffer, ChunkFrames& frames,
+                                               ReadStatistics& statistics) {
   const std::size_t source_index = get_source_index(shard_index);
-  auto& [reader, layers] = shards_[source_index];
+  Shard& source = shards_[source_index];
+  FrameReader& reader = *source.reader;
+  const ShardMetadata& metadata = reader.get_metadata();
+  const std::int64_t depth = metadata.descriptor.chunk_shape.time;
   const FrameReader::ChunkPredicate is_needed = make_need_predicate(source_index);
-  const auto read_frame = [&, &reader = reader](std::int64_t frame_index,
-                                                std::byte* destination) -> Result<ByteSpan> {
+  std::byte* unused_bytes = buffer;
+  const auto read_frame = [&](std::int64_t frame_index, ByteSpan& frame) -> Status {
     // After an eviction, each further frame would cost a disk request.
-    if (reader->detect_eviction(frame_index)) {
-      const std::int64_t depth = scan_->shards.front().chunk_shape.time;
+    if (reader.detect_eviction(frame_index)) {
       NEARCUT_RETURN_IF_ERROR(load_chunks(std::max(position.time * depth, region_.time.begin)));
     }
-    return reader->read_frame(frame_index, destination, is_needed, statistics);
-  };
-  const ShardMetadata& metadata = reader->get_metadata();
-  const std::int64_t chunk_index = grid_.get_stored_index(position);
-  const IndexRange panels = find_panels(*reader, position.lon);
-  if (source_index == shard_index) {
-    return join_chunk_frames(metadata, chunk_index, panels, reader->get_first_layer(), buffer,
-                             read_frame);
-  }
-  ChunkFrames layout = describe_panels(metadata, panels);
-  layout.element_bytes = 1;
-  layout.background = layers.dropped_quality;
-  ChunkFramesWriter writer(layout, buffer);
-  for (std::int64_t panel = panels.begin; panel < panels.end; ++panel) {
-    const std::int64_t frame_index = metadata.get_frame_index(chunk_index, Layer::upper, panel);
-    std::optional<std::size_t> frame_bytes = 0;
-    if (metadata.frames[frame_index].stored_bytes > 0) {
-      NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame,
-                               read_frame(frame_index, writer.get_frame_address()));
-      frame_bytes = strips::write_membership_frame(
-          frame, layers.kept_quality, layers.dropped_quality, writer.get_frame_address());
+    NEARCUT_ASSIGN_OR_RETURN(frame,
+                             reader.read_frame(frame_index, unused_bytes, is_needed, statistics));
+    if (source_index != shard_index) {
+      const std::optional<std::size_t> frame_bytes = strips::write_membership_frame(
+          frame, source.layers.kept_quality, source.layers.dropped_quality, unused_bytes);
       if (!frame_bytes) {
         return make_malformed_frame_error(frame, metadata.descriptor.get_chunk_bytes());
       }
+      frame = {unused_bytes, *frame_bytes};
     }
-    writer.add_frame(*frame_bytes);
-    writer.add_frame(0);
+    unused_bytes += frame.data() == unused_bytes ? frame.size() : 0;
+    return {};
+  };
+  const std::int64_t chunk_index = grid_.get_stored_index(position);
+  EncodedChunk chunk{ChunkForm::compressed, {}, source.layers.scope};
+  if (has_single_frames(metadata)) {
+    NEARCUT_RETURN_IF_ERROR(read_frame(chunk_index, chunk.bytes));
+  } else {
+    const IndexRange panels = find_panels(reader, position.lon);
+    frames = source.whole_chunk;
+    frames.panel_count = panels.size();
+    std::shift_left(frames.panels.begin(), frames.panels.end(), panels.begin);
+    if (source_index == shard_index) {
+      frames.background = metadata.get_record(chunk_index).background;
+      chunk.layers = metadata.layers ? &*metadata.layers : nullptr;
+    } else {
+      frames.element_bytes = 1;
+      frames.background = source.layers.dropped_quality;
+      chunk.scope = ChunkScope::selection;
+    }
+    NEARCUT_RETURN_IF_ERROR(visit_chunk_frames(
+        metadata, chunk_index, panels, reader.get_first_layer(),
+        [&](std::int64_t offset, Layer layer, std::int64_t frame_index) {
+          Panel& panel = frames.panels[offset];
+          const bool is_upper = layer == Layer::upper && source_index == shard_index;
+          return frame_index < 0 ? Status()
+                                 : read_frame(frame_index, is_upper ? panel.upper : panel.lower);
+        }));
+    if (!are_frames_valid(frames)) {
+      return make_error(ErrorCode::data_loss, "malformed frame in chunk_index={}", chunk_index);
+    }
+    chunk.frames = &frames;
   }
-  return writer.get_bytes();
+  // A deeper chunk may span generations, whose segments replace each other within its steps.
+  chunk.is_retained = unused_bytes == buffer && depth == 1;
+  return chunk;
 }
 
 bool LocalSegment::compute_exclusion(std::int64_t chunk_index) const {
@@ -279,7 +302,7 @@ Status LocalSegment::load_chunks(std::int64_t time_index) {
 }
 
 void LocalSegment::assign_buffers() {
-  if (max_read_ahead_bytes_ == 0) {
+  if (max_read_ahead_bytes_ <= kCodecPaddingBytes) {
     return;
   }
   Region region = region_;
@@ -290,7 +313,8 @@ void LocalSegment::assign_buffers() {
   }
   const std::uint64_t total_bytes = std::reduce(sizes.begin(), sizes.end());
   read_ahead_buffer_ = Block();
-  read_ahead_buffer_ = Block(std::min<std::uint64_t>(total_bytes, max_read_ahead_bytes_));
+  read_ahead_buffer_ = allocate_padded_block(
+      std::min<std::uint64_t>(total_bytes, max_read_ahead_bytes_ - kCodecPaddingBytes));
   std::size_t offset = 0;
   for (std::size_t index = 0; index < shards_.size(); ++index) {
     const std::size_t size =

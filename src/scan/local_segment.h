@@ -60,6 +60,8 @@ class LocalSegment {
     /// Absent for a quality variable that `membership_index_` replaces.
     std::optional<FrameReader> reader;
     LayerChoice layers;
+    /// The result of describe_panels() for all panels.
+    ChunkFrames whole_chunk;
   };
 
   enum class Exclusion : std::uint8_t { unknown, excluded, included };
@@ -77,9 +79,10 @@ class LocalSegment {
     return shards_[shard_index].reader ? shard_index : *membership_index_;
   }
   [[nodiscard]] IndexRange find_panels(const FrameReader& reader, std::int64_t chunk_column) const;
-  /// Returns the bytes of a compressed chunk, in `buffer`.
-  [[nodiscard]] Result<ByteSpan> read_frames(std::size_t shard_index, const ChunkPosition& position,
-                                             std::byte* buffer, ReadStatistics& statistics);
+  /// Returns a compressed chunk, which may refer to `buffer` and `frames`.
+  [[nodiscard]] Result<EncodedChunk> read_frames(std::size_t shard_index,
+                                                 const ChunkPosition& position, std::byte* buffer,
+                                                 ChunkFrames& frames, ReadStatistics& statistics);
   /// Returns the part of the region that is loaded together with `time_index`.
   [[nodiscard]] Region get_load_region(std::int64_t time_index) const;
   [[nodiscard]] Status load_chunks(std::int64_t time_index);

@@ -24,7 +24,7 @@ struct TileSpan {
 /// derive it, so the declared memory is the memory used.
 struct ReadLayout {
   /// Upper bounds on the reader's bookkeeping per buffered chunk and per tile.
-  static constexpr std::size_t kSlotOverheadBytes = 368;
+  static constexpr std::size_t kSlotOverheadBytes = 640;
   static constexpr std::size_t kTileOverheadBytes = 128;
 
   Region region;

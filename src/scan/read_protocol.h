@@ -5,6 +5,7 @@
 #include <string>
 
 #include "memory/block_pool.h"
+#include "scan/encoded_chunk.h"
 #include "storage/binary_encoding.h"
 #include "storage/chunk_grid.h"
 #include "storage/read_statistics.h"

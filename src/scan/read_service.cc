@@ -69,9 +69,15 @@ class ReplyBuilder {
       return false;
     }
     const auto add_chunk = [&](std::int64_t, const EncodedChunk& chunk) -> Status {
-      if (chunk.bytes.size() <= cropped_bytes) {
-        std::memcpy(writer_.add_item(chunk.form, chunk.scope, chunk.bytes.size()),
-                    chunk.bytes.data(), chunk.bytes.size());
+      const std::size_t byte_count =
+          chunk.frames != nullptr ? count_joined_bytes(*chunk.frames) : chunk.bytes.size();
+      if (byte_count <= cropped_bytes) {
+        std::byte* const bytes = writer_.add_item(chunk.form, chunk.scope, byte_count);
+        if (chunk.frames != nullptr) {
+          join_frames(*chunk.frames, bytes);
+        } else {
+          std::memcpy(bytes, chunk.bytes.data(), byte_count);
+        }
         return {};
       }
       ChunkSlot slot(decode_buffer_.get_bytes().first(shard.get_chunk_bytes()));

@@ -9,6 +9,7 @@
 #include "scan/chunk_slot.h"
 #include "scan/chunk_source.h"
 #include "scan/extent_reader.h"
+#include "scan/layer_choice.h"
 #include "scan/read_layout.h"
 #include "scan/segment_prefetcher.h"
 #include "scan/shared_scan.h"
@@ -50,6 +51,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     NEARCUT_RETURN_IF_ERROR(validate_region(region));
     layout_ = compute_read_layout(scan_, region, layout_.local_region);
     segments_.resize(layout_.max_open_segment_count);
+    discard_retained_frames();
     source_->start_region();
     // Slots of the same size are kept with their contents, so that consecutive small regions within
     // the same chunks decompress them once.
@@ -130,6 +132,13 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   }
 
  private:
+  /// A result of choose_layers(), and its arguments.
+  struct BorrowedScope {
+    std::shared_ptr<const SegmentScan> scan;
+    ShardLayers layers;
+    ChunkScope scope = ChunkScope::complete;
+  };
+
   void update_scope_constraints() {
     scope_constraints_.clear();
     for (const ValueConstraint& constraint : scan_.constraints) {
@@ -157,6 +166,9 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
       if (member_ != nullptr) {
         member_->advance_position(get_scan_position(time_index, row), layout_.slot_storage_bytes);
         member_->add_selected_bytes(rows.size() * layout_.row_bytes);
+      }
+      if (std::exchange(retained_time_index_, time_index) != time_index) {
+        discard_retained_frames();
       }
       for (const TileSpan& span : layout_.spans) {
         NEARCUT_RETURN_IF_ERROR(
@@ -225,6 +237,12 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     }
   }
 
+  void discard_retained_frames() {
+    for (ChunkSlot& slot : slots_) {
+      slot.discard_retained_frames();
+    }
+  }
+
   [[nodiscard]] bool has_partners() const { return member_ != nullptr && member_->has_partners(); }
 
   /// `span_cells` are those that the current call of read_rows() takes from the chunk's tile.
@@ -269,13 +287,33 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     }
   }
 
+  /// Returns the scope in which this reader needs the frames of `lender`.
+  ChunkScope choose_scope(const ChunkSlot& lender, const SegmentPart& part,
+                          std::size_t shard_index) {
+    const std::optional<ShardLayers>& layers = lender.get_layers();
+    if (lender.get_scope() != ChunkScope::complete || !layers) {
+      return lender.get_scope();
+    }
+    BorrowedScope& last = borrowed_scopes_[shard_index];
+    if (last.scan != part.scan || last.layers != *layers) {
+      last = {part.scan, *layers, choose_layers(*part.scan, shard_index, *layers).scope};
+    }
+    return last.scope;
+  }
+
   /// Returns true if another member had the chunk for `slot`.
-  bool borrow_chunk(ChunkSlot& slot, std::size_t variable_index, ChunkUse use) {
+  bool borrow_chunk(ChunkSlot& slot, const SegmentPart& part, std::size_t shard_index,
+                    ChunkUse use) {
+    const std::size_t variable_index = scan_.variable_indices[shard_index];
     const ChunkSlot* lender = member_->find_lender(dataset_, variable_index, use);
     if (lender == nullptr) {
       return false;
     }
-    if (use.is_visited || !lender->lends_only_frame(use)) {
+    if (use.is_visited) {
+      slot.borrow_frames(*lender, choose_scope(*lender, part, shard_index));
+      return true;
+    }
+    if (!lender->lends_only_frame(use)) {
       return slot.borrow_chunk(*lender, use, statistics_);
     }
     // This member decodes the frame for all later ones.
@@ -301,7 +339,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
                  indices.size()};
     ChunkSlot* const first_slot = &get_slots(shard_index, row.first.lat, span)[first_index];
     for (std::int64_t index = 0; index < row.chunk_count && has_partners(); ++index) {
-      if (borrow_chunk(first_slot[index], shard.key.variable_index,
+      if (borrow_chunk(first_slot[index], part, shard_index,
                        describe_use(part, row, index, span_cells, is_visited))) {
         row.chunk_count = index;
       }
@@ -455,8 +493,13 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
                            const ChunkVisitor& visitor) {
     const BlockShape& shape = dataset_.layout.chunk_shape;
     const std::int64_t chunk_row = span_cells.lat.begin / shape.lat;
-    for (std::size_t shard_index = 0; shard_index < selectors_.size(); ++shard_index) {
-      NEARCUT_RETURN_IF_ERROR(keep_chunks(shard_index, span_cells, span));
+    // A member that is detached during a read loses the frames that it has borrowed.
+    for (bool is_complete = false; !is_complete;) {
+      const bool had_partners = has_partners();
+      for (std::size_t shard_index = 0; shard_index < selectors_.size(); ++shard_index) {
+        NEARCUT_RETURN_IF_ERROR(keep_chunks(shard_index, span_cells, span));
+      }
+      is_complete = had_partners == has_partners();
     }
     visited_chunks_.resize(selectors_.size());
     for (std::int64_t index = 0; index < span.chunks.size(); ++index) {
@@ -526,6 +569,10 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   /// One per variable; set for those that are delivered as bitmaps.
   std::vector<std::optional<CellSelector>> selectors_{scan_.variable_indices.size()};
   ScopeConstraints scope_constraints_;
+  /// One per variable.
+  std::vector<BorrowedScope> borrowed_scopes_{scan_.variable_indices.size()};
+  /// The time step of the slots that have retained frames.
+  std::int64_t retained_time_index_ = 0;
   ReadLayout layout_;
   SegmentPrefetcher prefetcher_{scan_, layout_, *replicas_};
   const ChunkSourceContext source_context_{scan_, layout_, *replicas_, statistics_};

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/simd_test_support.h"
+#include "scan/encoded_chunk.h"
 #include "scan/read_service.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/shard_parity.h"
@@ -245,12 +246,17 @@ TEST_F(SegmentReaderTest, VisitsTheChunksThatHoldTheRows) {
       forms.insert(chunk.form);
       const Block storage =
           allocate_padded_block(visit.chunk_region.get_cell_count() * element_bytes);
-      const ChunkValues values =
-          chunk.form == ChunkForm::compressed
-              ? get_value(decode_chunk(chunk.bytes, element_bytes, storage.get_bytes()))
-              : ChunkValues{
-                    chunk.form == ChunkForm::cropped ? ValueLayout::plain : ValueLayout::constant,
-                    element_bytes, chunk.bytes};
+      const bool is_compressed = chunk.form == ChunkForm::compressed;
+      if (is_compressed) {
+        const IndexRange rows{0, visit.chunk_region.lat.size()};
+        const IndexRange columns = chunk.frames->get_columns();
+        EXPECT_TRUE(decode_frames(*chunk.frames, {rows, columns},
+                                  storage.data() + columns.begin * element_bytes,
+                                  visit.chunk_region.lon.size()));
+      }
+      const ChunkValues values{
+          chunk.form == ChunkForm::constant ? ValueLayout::constant : ValueLayout::plain,
+          element_bytes, is_compressed ? storage.get_bytes() : chunk.bytes};
       std::string cells(visit.cells.get_cell_count() * element_bytes, '\0');
       copy_cells(values, chunk.form == ChunkForm::cropped ? visit.cells : visit.chunk_region,
                  visit.cells, reinterpret_cast<std::byte*>(cells.data()), visit.cells.lon.size());

@@ -18,7 +18,8 @@ using Cell = std::uint16_t;
 
 /// A strip has at most this many elements of StripBand::cells.
 constexpr std::size_t get_max_strip_cells(std::size_t row_count) {
-  return DifferenceReader<PortableKernels, Cell>::get_storage_count(row_count);
+  // The residuals of the first of two layers start and end within a group.
+  return DifferenceReader<PortableKernels, Cell>::get_storage_count(row_count) + 2 * kGroupSize;
 }
 
 /// Bitmaps are processed in whole vectors of this many words.
@@ -31,8 +32,8 @@ class ChunkLoader {
   ChunkLoader(const BandChunk& input, StripBand& band) : input_(input), band_(band) {}
 
   [[nodiscard]] bool add_chunk() {
-    if (input_.frames != nullptr) {
-      return std::ranges::all_of(input_.frames->get_panels(),
+    if (input_.chunk.frames != nullptr) {
+      return std::ranges::all_of(input_.chunk.frames->get_panels(),
                                  [&](const Panel& panel) { return add_panel(panel); });
     }
     if (input_.chunk.form == ChunkForm::constant) {
@@ -106,7 +107,7 @@ class ChunkLoader {
     const auto column = static_cast<std::int32_t>(input_.column + strip * kStripWidth);
     const std::uint32_t group = std::max(column, 0) / kSourceGroupSize;
     return &(band_.strips[index] = {column, group / 64, UINT64_MAX << group % 64, words,
-                                    get_free_cells(), nullptr});
+                                    get_free_cells()});
   }
 
   void keep_cells(std::size_t count) { band_.used_cell_count += round_up(count, kStripWidth); }
@@ -118,7 +119,7 @@ class ChunkLoader {
     }
     if (panel.upper.empty() && panel.lower.empty()) {
       if (input_.chunk.scope == ChunkScope::complete) {
-        add_constant(static_cast<Cell>(input_.frames->background), columns);
+        add_constant(static_cast<Cell>(input_.chunk.frames->background), columns);
       }
       return true;
     }
@@ -127,7 +128,7 @@ class ChunkLoader {
       return add_frames(panel, columns);
     }
     auto* const bytes = reinterpret_cast<std::byte*>(input_.scratch);
-    if (!decode_frames(*input_.frames, {input_.window.rows, columns}, bytes, columns.size(),
+    if (!decode_frames(*input_.chunk.frames, {input_.window.rows, columns}, bytes, columns.size(),
                        validity_[0].words)) {
       return false;
     }
@@ -148,6 +149,9 @@ class ChunkLoader {
          !readers[1].open_frame(panel.lower, window, validity_[1].words, validity_[0].words))) {
       return false;
     }
+    const bool keeps_residuals =
+        kSumsWholeStrips<Kernels> &&
+        !(has_layers && (readers[0].omits_zeros() || readers[1].omits_zeros()));
     for (std::size_t index = window.get_first_strip(); index < window.get_end_strip(); ++index) {
       const std::size_t strip = panel.columns.begin / kStripWidth + index;
       const Word* validity = validity_[0].words + index * band_.row_count;
@@ -159,49 +163,78 @@ class ChunkLoader {
         }
         validity = words_;
       }
-      // A kernel that decodes while it adds needs a residual for each added cell.
-      const bool may_keep_residuals =
-          kSumsWholeStrips<Kernels> && !has_layers && input_.selection == nullptr &&
+      Strip* const added = append_strip(strip, columns, validity);
+      if (added == nullptr) {
+        continue;
+      }
+      const std::span layers(readers, has_layers ? 2U : 1U);
+      const bool has_all_cells =
+          input_.selection == nullptr &&
           get_column_bits(strip, columns) == get_column_bits(strip, panel.columns);
-      if (Strip* const added = append_strip(strip, columns, validity);
-          added != nullptr &&
-          !read_strip({readers, has_layers ? 2U : 1U}, index, may_keep_residuals, *added)) {
+      if (!(keeps_residuals ? keep_residuals(layers, index, has_all_cells, *added)
+                            : decode_strip(layers, index))) {
         return false;
       }
     }
     return true;
   }
 
-  /// Fills `strip`, which is strip `index` of the frames.
-  [[nodiscard]] bool read_strip(std::span<Reader> readers, std::size_t index,
-                                bool may_keep_residuals, Strip& strip) {
-    const std::size_t row_count = input_.window.rows.end;
-    Cell* const cells = get_free_cells();
-    Reader& reader = readers.front();
-    reader.start_strip(index);
-    const std::size_t first_residual = reader.get_residual_index();
-    const bool keeps_residuals = may_keep_residuals && !reader.omits_zeros();
-    const DifferenceRows<Cell> rows =
-        reader.read_rows(row_count, keeps_residuals ? cells : nullptr);
-    if (rows.residuals == nullptr) {
-      return false;
-    }
-    if (keeps_residuals) {
-      strip.cells = rows.residuals;
-      strip.last_row = &band_.last_rows[(band_.strip_count - 1) * kStripWidth];
-      std::fill_n(strip.last_row, kStripWidth, *rows.predictions ^ band_.bias);
-      keep_cells(rows.residuals - cells + reader.get_residual_index() - first_residual);
-      return true;
-    }
-    if (readers.size() == 1) {
-      Kernels::template write_rows<Missing::kept>(rows, cells, kStripWidth);
-    } else {
-      readers.back().start_strip(index);
-      const DifferenceRows<Cell> lower_rows = readers.back().read_rows(row_count);
-      if (lower_rows.residuals == nullptr) {
+  /// Sets the layers of `strip`, which is strip `index` of the frames.
+  [[nodiscard]] bool keep_residuals(std::span<Reader> readers, std::size_t index,
+                                    bool has_all_cells, Strip& strip) {
+    for (Reader& reader : readers) {
+      Cell* const cells = get_free_cells();
+      reader.start_strip(index);
+      const std::size_t first_residual = reader.get_residual_index();
+      const DifferenceRows<Cell> rows = reader.read_rows(input_.window.rows.end, cells);
+      const std::size_t residual_count = reader.get_residual_index() - first_residual;
+      if (rows.residuals == nullptr) {
         return false;
       }
-      write_layers(Kernels(), rows, lower_rows, cells);
+      if (residual_count > 0 || reader.omits_zeros()) {
+        Cell* const last_row =
+            &band_.last_rows[(2 * (band_.strip_count - 1) + strip.layer_count) * kStripWidth];
+        std::fill_n(last_row, kStripWidth, *rows.predictions ^ band_.bias);
+        strip.layers[strip.layer_count++] = {rows.presence, rows.residuals, last_row};
+        keep_cells(rows.residuals - cells + residual_count);
+      }
+    }
+    if (strip.layer_count == 1 && has_all_cells && !readers.front().omits_zeros()) {
+      strip.layers[0].presence = strip.validity;
+      return true;
+    }
+    for (std::size_t layer = 0; layer < strip.layer_count; ++layer) {
+      strip.layers[layer].presence = keep_presence(strip.layers[layer].presence, layer);
+    }
+    return true;
+  }
+
+  /// Returns a copy of the `presence` of a layer of the last strip, and marks its rows as occupied.
+  [[nodiscard]] const Word* keep_presence(const Word* presence, std::size_t layer) {
+    const std::size_t index = band_.strip_count - 1;
+    Word* const words = &band_.presence_words[(2 * index + layer) * band_.word_stride];
+    Word* const occupied = &band_.occupied_strips[index / kStripsPerWord * band_.word_stride];
+    const Word strip_bit = Word{1} << index % kStripsPerWord;
+    const auto word_count =
+        static_cast<std::int32_t>(round_up(input_.window.rows.end, kVectorWordCount));
+#pragma omp simd
+    for (std::int32_t row = 0; row < word_count; ++row) {
+      words[row] = presence[row];
+      occupied[row] |= strip_bit & -Word{presence[row] != 0};
+    }
+    return words;
+  }
+
+  /// Writes the rows of strip `index` of the frames.
+  [[nodiscard]] bool decode_strip(std::span<Reader> readers, std::size_t index) {
+    const std::size_t row_count = input_.window.rows.end;
+    for (Reader& reader : readers) {
+      reader.start_strip(index);
+      const DifferenceRows<Cell> rows = reader.read_rows(row_count);
+      if (rows.residuals == nullptr) {
+        return false;
+      }
+      Kernels::template write_rows<Missing::kept>(rows, get_free_cells(), kStripWidth);
     }
     keep_cells(row_count * kStripWidth);
     return true;
@@ -272,9 +305,10 @@ StripBand::StripBand(DataType type, std::size_t chunk_row_count, std::size_t max
       word_stride(round_up(row_count, kVectorWordCount)),
       strips(arena.allocate_array<Strip>(max_strip_count)),
       validity_words(arena.allocate_array<Word>(max_strip_count * word_stride)),
+      presence_words(arena.allocate_array<Word>(2 * max_strip_count * word_stride)),
       occupied_strips(arena.allocate_array<Word>(
           divide_rounding_up(max_strip_count, kStripsPerWord) * word_stride)),
-      last_rows(arena.allocate_array<Cell>(max_strip_count * kStripWidth)),
+      last_rows(arena.allocate_array<Cell>(2 * max_strip_count * kStripWidth)),
       cells(arena.allocate_array<Cell>(max_strip_count * get_max_strip_cells(row_count))),
       summed_strips(
           arena.allocate_array<Word>(divide_rounding_up(max_strip_count, kStripsPerWord))) {}

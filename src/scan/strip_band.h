@@ -6,14 +6,22 @@
 #include "filters/regrid/row_sums.h"
 #include "grid/dataset.h"
 #include "memory/arena.h"
-#include "storage/codec/chunk_frames.h"
-#include "stream/encoded_chunk.h"
+#include "scan/encoded_chunk.h"
 
 namespace nearcut::strips {
 
 inline constexpr std::int64_t kMaxBandRowCount = 128;
 /// The stack memory that StripBand::add_chunk() touches at most.
 inline constexpr std::size_t kBandStackBytes = 96 * kKibibyte;
+
+/// The state of the decoder of one layer of a strip.
+struct StripLayer {
+  /// The cells of each row of the chunk that have a residual.
+  const Word* presence;
+  /// The residuals after the decoded rows, and the last valid value of each column in those.
+  const std::uint16_t* residuals;
+  std::uint16_t* last_row;
+};
 
 /// A strip of a chunk that has a valid cell.
 struct Strip {
@@ -24,17 +32,16 @@ struct Strip {
   std::uint64_t group_bits;
   /// The valid cells of each row of the chunk.
   const Word* validity;
-  /// With `last_row`, the residuals of the valid cells that follow it. Otherwise all rows.
+  /// All rows of the strip, unless it has layers.
   const std::uint16_t* cells;
-  /// Null, or the last valid value of each column in the rows that are decoded.
-  std::uint16_t* last_row;
+  /// Of two layers, the first is the upper one, and each has a residual for each of its cells.
+  std::uint32_t layer_count;
+  StripLayer layers[2];
 };
 
 /// One chunk of a variable of int16 or uint16.
 struct BandChunk {
   const EncodedChunk& chunk;
-  /// The parsed bytes of a compressed chunk.
-  const ChunkFrames* frames;
   const Packing& packing;
   /// The requested cells. All chunks of a band have the same rows.
   Window window;
@@ -67,7 +74,9 @@ struct StripBand {
   std::span<Strip> strips;
   std::size_t strip_count = 0;
   std::span<Word> validity_words;
-  /// For each 32 strips and each row, the strips that have a valid cell in it.
+  /// Two bitmaps per strip, for the layers whose presence is not the strip's validity.
+  std::span<Word> presence_words;
+  /// For each 32 strips and each row, the strips that have a valid cell or a residual in it.
   std::span<Word> occupied_strips;
   std::span<std::uint16_t> last_rows;
   std::span<std::uint16_t> cells;
@@ -76,7 +85,7 @@ struct StripBand {
   std::size_t decoded_row_count = 0;
   /// RowSums::values of the last accumulate_rows(), unless that was continued.
   const double* summed_values = nullptr;
-  /// The strips that have a valid cell in the rows of the last or current accumulate_rows().
+  /// The strips that occupy the rows of the last or current accumulate_rows().
   std::span<Word> summed_strips;
 };
 

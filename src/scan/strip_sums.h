@@ -48,14 +48,6 @@ inline void clear_strip(PortableKernels, const BandRows& rows, const Strip& stri
   std::fill_n(rows.weights + strip.column, kStripWidth, 0);
 }
 
-/// Writes the valid cells of both layers of a strip to the aligned rows of `cells`.
-template <typename Kernels>
-void write_layers(Kernels, const DifferenceRows<std::uint16_t>& upper,
-                  const DifferenceRows<std::uint16_t>& lower, std::uint16_t* cells) {
-  Kernels::template write_rows<Missing::kept>(upper, cells, kStripWidth);
-  Kernels::template write_rows<Missing::kept>(lower, cells, kStripWidth);
-}
-
 /// The stored values `first` to `first + span`, modulo 65,536.
 struct CyclicRange {
   std::uint16_t first;

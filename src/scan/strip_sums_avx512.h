@@ -24,10 +24,15 @@ T* hide_value(T* pointer) {
   return mask;
 }
 
-/// Delivers the biased cells of a strip without residuals.
+// A source delivers the biased cells of the rows of a strip. Each row for which has_residuals() is
+// true must be read, in order. `row_mask` is 0 for a row that is read again, and otherwise has all
+// bits set.
+
+/// The source of a strip without layers.
 struct StoredRows {
-  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t tap, __mmask32 /*presence*/,
-                                            Word /*bits*/) const {
+  [[nodiscard]] static bool has_residuals(std::size_t /*tap*/) { return false; }
+
+  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t tap, Word /*row_mask*/) const {
     return _mm512_load_si512(cells + tap * kStripWidth) ^ bias;
   }
 
@@ -35,19 +40,83 @@ struct StoredRows {
   const std::uint16_t* cells;
 };
 
-/// Decodes the biased cells of a strip. Each row that is not empty must be read, in order.
-struct DecodedRows {
-  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t /*tap*/, __mmask32 presence, Word bits) {
-    const std::uint16_t* next = residuals;
-    values = Avx512Kernels::add_residuals(values, presence, next);
-    asm("" : "+v"(values));
-    residuals += _mm_popcnt_u64(bits);
-    return values;
+/// The source of one layer.
+class DecodedRows {
+ public:
+  [[NEARCUT_AVX512_VBMI2]] DecodedRows(const StripLayer& layer, const Word* presence)
+      : values_(_mm512_load_si512(layer.last_row)),
+        presence_(presence),
+        residuals_(layer.residuals) {}
+
+  [[nodiscard]] bool has_residuals(std::size_t tap) const { return presence_[tap] != 0; }
+  [[NEARCUT_AVX512_VBMI2]] __mmask32 load_presence(std::size_t tap) const {
+    return load_mask(presence_ + tap);
   }
 
-  __m512i values;
-  const std::uint16_t* residuals;
+  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t tap, Word row_mask) {
+    const Word bits = presence_[tap] & row_mask;
+    const std::uint16_t* next = residuals_;
+    values_ = Avx512Kernels::add_residuals(
+        values_, __builtin_constant_p(row_mask) ? load_presence(tap) : bits, next);
+    asm("" : "+v"(values_));
+    residuals_ += _mm_popcnt_u64(bits);
+    return values_;
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] void save_state(StripLayer& layer) const {
+    _mm512_store_si512(layer.last_row, values_);
+    layer.residuals = residuals_;
+    __builtin_prefetch(residuals_ + kStripWidth);
+    __builtin_prefetch(residuals_ + 2 * kStripWidth);
+  }
+
+ private:
+  __m512i values_;
+  const Word* presence_;
+  const std::uint16_t* residuals_;
 };
+
+/// The source of two layers.
+struct LayeredRows {
+  [[nodiscard]] bool has_residuals(std::size_t tap) const {
+    return static_cast<int>(upper.has_residuals(tap)) | static_cast<int>(lower.has_residuals(tap));
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] __m512i read_row(std::size_t tap, Word row_mask) {
+    return _mm512_mask_mov_epi16(lower.read_row(tap, row_mask), upper.load_presence(tap),
+                                 upper.read_row(tap, row_mask));
+  }
+
+  DecodedRows upper;
+  DecodedRows lower;
+};
+
+/// Calls `read_rows(source, validity)` with the source of `strip` and its bitmap from `first_row`
+/// on.
+template <typename Function>
+[[NEARCUT_AVX512_VBMI2]] void call_with_source(Strip& strip, std::size_t first_row,
+                                               std::uint16_t bias, const Function& read_rows) {
+  auto& [first, second] = strip.layers;
+  const Word* const validity = hide_value(strip.validity + first_row);
+  if (first.presence == strip.validity) {
+    DecodedRows source(first, validity);
+    read_rows(source, validity);
+    source.save_state(first);
+  } else if (strip.layer_count == 2) {
+    LayeredRows source{{first, hide_value(first.presence + first_row)},
+                       {second, hide_value(second.presence + first_row)}};
+    read_rows(source, validity);
+    source.upper.save_state(first);
+    source.lower.save_state(second);
+  } else if (strip.layer_count == 1) {
+    DecodedRows source(first, hide_value(first.presence + first_row));
+    read_rows(source, validity);
+    source.save_state(first);
+  } else {
+    StoredRows source{_mm512_set1_epi16(bias), hide_value(strip.cells + first_row * kStripWidth)};
+    read_rows(source, validity);
+  }
+}
 
 /// The weights of up to this many leading rows are added by a lookup.
 inline constexpr std::size_t kMaxHeadCount = 4;
@@ -102,23 +171,14 @@ class StripSums {
   }
 
   [[NEARCUT_AVX512_VBMI2]] void sum_strip(Strip& strip) {
-    if (std::uint16_t* const last_row = strip.last_row; last_row != nullptr) {
-      DecodedRows source{_mm512_load_si512(last_row), strip.cells};
-      sum_source(strip, source);
-      _mm512_store_si512(last_row, source.values);
-      strip.cells = source.residuals;
-      __builtin_prefetch(source.residuals + kStripWidth);
-      __builtin_prefetch(source.residuals + 2 * kStripWidth);
-    } else {
-      StoredRows source{_mm512_set1_epi16(bias_),
-                        hide_value(strip.cells + rows_.first_row * kStripWidth)};
-      sum_source(strip, source);
-    }
+    call_with_source(strip, rows_.first_row, bias_, [&](auto& source, const Word* validity) {
+      sum_source(strip, validity, source);
+    });
   }
 
   template <typename Source>
-  [[NEARCUT_AVX512_VBMI2]] void sum_source(const Strip& strip, Source& source) {
-    const Word* const validity = hide_value(strip.validity + rows_.first_row);
+  [[NEARCUT_AVX512_VBMI2]] void sum_source(const Strip& strip, const Word* validity,
+                                           Source& source) {
     double* const values = hide_value(rows_.values + strip.column);
     double* const weights = hide_value(rows_.weights + strip.column);
     Word columns = 0;
@@ -145,7 +205,7 @@ class StripSums {
     const std::size_t row_count = get_row_count();
 #pragma GCC unroll 2
     for (std::size_t tap = kHeadCount; tap < row_count; ++tap) {
-      if (kRowCount > 0 || validity[tap] != 0) {
+      if (kRowCount > 0 || validity[tap] != 0 || source.has_residuals(tap)) {
         const __m512d weight = _mm512_set1_pd(rows_.taps[tap].weight);
         columns |= validity[tap];
         add_values(source, tap, validity + tap, weight);
@@ -166,8 +226,7 @@ class StripSums {
                                                 __m512d weight) {
     const __mmask32 mask = load_mask(word);
     const __m512i cells =
-        tap == 0 ? source.read_row(tap, *word & first_row_mask_, *word & first_row_mask_)
-                 : source.read_row(tap, mask, *word);
+        tap == 0 ? source.read_row(tap, first_row_mask_) : source.read_row(tap, ~Word{0});
     const __m512i selected = _mm512_mask_mov_epi16(zero_cells_, mask, cells);
 #pragma GCC unroll 4
     for (int part = 0; part < kPartCount; ++part) {
@@ -206,27 +265,6 @@ class StripSums {
   __m512d weights_[kPartCount];
 };
 
-[[NEARCUT_AVX512_VBMI2]] inline void write_layers(Avx512Kernels,
-                                                  const DifferenceRows<std::uint16_t> upper,
-                                                  const DifferenceRows<std::uint16_t> lower,
-                                                  std::uint16_t* cells) {
-  DecodedRows upper_rows{_mm512_load_si512(upper.predictions), upper.residuals};
-  DecodedRows lower_rows{_mm512_load_si512(lower.predictions), lower.residuals};
-  for (std::size_t first_row = 0; first_row < upper.row_count; first_row += 64) {
-    for (std::uint64_t bits = Avx512Kernels::find_occupied_rows(upper, first_row) |
-                              Avx512Kernels::find_occupied_rows(lower, first_row);
-         bits != 0; bits &= bits - 1) {
-      const std::size_t row = first_row + _tzcnt_u64(bits);
-      _mm512_store_si512(
-          cells + row * kStripWidth,
-          _mm512_mask_mov_epi16(
-              lower_rows.read_row(row, load_mask(lower.presence + row), lower.presence[row]),
-              load_mask(upper.validity + row),
-              upper_rows.read_row(row, load_mask(upper.presence + row), upper.presence[row])));
-    }
-  }
-}
-
 [[NEARCUT_AVX512_VBMI2]] inline void clear_strip(Avx512Kernels, const BandRows& rows,
                                                  const Strip& strip) {
   for (double* const sums : {rows.values + strip.column, rows.weights + strip.column}) {
@@ -239,11 +277,12 @@ class StripSums {
 
 [[NEARCUT_AVX512_VBMI2]] inline void skip_rows(const StripBand& band, std::size_t end_row) {
   for (Strip& strip : band.strips.first(band.strip_count)) {
-    for (std::size_t row = band.decoded_row_count; strip.last_row != nullptr && row < end_row;
-         ++row) {
-      _mm512_store_si512(strip.last_row,
-                         Avx512Kernels::add_residuals(_mm512_load_si512(strip.last_row),
-                                                      strip.validity[row], strip.cells));
+    for (StripLayer& layer : std::span(strip.layers, strip.layer_count)) {
+      DecodedRows source(layer, layer.presence);
+      for (std::size_t row = band.decoded_row_count; row < end_row; ++row) {
+        source.read_row(row, ~Word{0});
+      }
+      source.save_state(layer);
     }
   }
 }

@@ -72,7 +72,16 @@ inline Status sum_band(const ScanRequest& scan, std::span<const ChunkVisit> visi
   CompressedBand band(scan, scan_indices, /*lat_offset=*/0,
                       targets.targets.front().sums.source_width);
   band.clear_chunks();
-  for (const ChunkVisit& visit : visits) {
+  for (ChunkVisit visit : visits) {
+    std::vector<EncodedChunk> chunks(visit.variables.begin(), visit.variables.end());
+    std::deque<std::optional<ChunkFrames>> frames;
+    for (EncodedChunk& chunk : chunks) {
+      if (chunk.form == ChunkForm::compressed &&
+          frames.emplace_back(parse_chunk_frames(chunk.bytes))) {
+        chunk.frames = &*frames.back();
+      }
+    }
+    visit.variables = chunks;
     NEARCUT_RETURN_IF_ERROR(band.add_chunk(visit));
   }
   for (const TargetRow& target : targets.targets) {

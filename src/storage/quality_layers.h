@@ -18,6 +18,8 @@ struct LayerRule {
   /// An index into Dataset::variables.
   std::size_t quality_variable_index = 0;
   QualityRange upper_range;
+
+  bool operator==(const LayerRule&) const = default;
 };
 
 [[nodiscard]] ByteSet get_range_bytes(QualityRange range);

@@ -27,8 +27,23 @@ Result<ByteSpan> read_chunk_frames(const ShardInput& input, const ShardMetadata&
       return verify_frame(metadata, frame_index, stored);
     });
   };
-  return join_chunk_frames(metadata, chunk_index, {0, metadata.panel_count}, Layer::lower, buffer,
-                           read_frame);
+  if (has_single_frames(metadata)) {
+    return read_frame(chunk_index, buffer);
+  }
+  ChunkFrames layout = describe_panels(metadata, {0, metadata.panel_count});
+  layout.background = metadata.get_record(chunk_index).background;
+  ChunkFramesWriter writer(layout, buffer);
+  const auto add_frame = [&](std::int64_t, Layer, std::int64_t frame_index) -> Status {
+    ByteSpan frame;
+    if (frame_index >= 0) {
+      NEARCUT_ASSIGN_OR_RETURN(frame, read_frame(frame_index, writer.get_frame_address()));
+    }
+    writer.add_frame(frame.size());
+    return {};
+  };
+  NEARCUT_RETURN_IF_ERROR(visit_chunk_frames(metadata, chunk_index, {0, metadata.panel_count},
+                                             Layer::lower, add_frame));
+  return writer.get_bytes();
 }
 
 Result<ShardCellReader> ShardCellReader::open(ShardInput input) {

@@ -6,28 +6,23 @@
 #include "memory/block_pool.h"
 #include "storage/codec/chunk_frames.h"
 #include "storage/shard_format.h"
-#include "stream/encoded_chunk.h"
 
 namespace nearcut {
 
 /// Returns the panels `panel_indices` of the chunks of a shard, without frames.
 [[nodiscard]] ChunkFrames describe_panels(const ShardMetadata& metadata, IndexRange panel_indices);
 
-/// Returns a chunk that is not constant, in `buffer`, with the frames of `panel_indices` from
-/// `first_layer` on. `read_frame(frame_index, destination)` writes the stored bytes of a frame and
-/// returns the Result of verify_frame(). `buffer` holds get_max_stored_chunk_bytes().
-template <typename FrameReader>
-[[nodiscard]] Result<ByteSpan> join_chunk_frames(const ShardMetadata& metadata,
-                                                 std::int64_t chunk_index, IndexRange panel_indices,
-                                                 Layer first_layer, std::byte* buffer,
-                                                 const FrameReader& read_frame) {
-  // Only a single frame can be a Blosc frame or have joined rows.
-  if (!metadata.layers && metadata.panel_count == 1) {
-    return read_frame(chunk_index, buffer);
-  }
-  ChunkFrames layout = describe_panels(metadata, panel_indices);
-  layout.background = metadata.get_record(chunk_index).background;
-  ChunkFramesWriter writer(layout, buffer);
+/// Returns true if each chunk is one frame. Only that can be a Blosc frame or have joined rows.
+[[nodiscard]] inline bool has_single_frames(const ShardMetadata& metadata) {
+  return !metadata.layers && metadata.panel_count == 1;
+}
+
+/// Calls `visit(panel_offset, layer, frame_index)` for both layers of the `panel_indices` of a
+/// chunk until it fails. `frame_index` is -1 for a frame that is absent or before `first_layer`.
+template <typename Visitor>
+[[nodiscard]] Status visit_chunk_frames(const ShardMetadata& metadata, std::int64_t chunk_index,
+                                        IndexRange panel_indices, Layer first_layer,
+                                        const Visitor& visit) {
   const std::int64_t first_index =
       metadata.get_frame_index(chunk_index, Layer::lower, panel_indices.begin);
   const std::int64_t layer_stride = metadata.grid.get_chunk_count() * metadata.panel_count;
@@ -35,18 +30,17 @@ template <typename FrameReader>
     for (std::int64_t layer = 0; layer < 2; ++layer) {
       const std::int64_t index =
           first_index + layer * layer_stride + panel * metadata.grid.get_time_count();
-      ByteSpan frame;
-      if (layer >= static_cast<std::int64_t>(first_layer) && layer < metadata.get_layer_count() &&
-          metadata.frames[index].stored_bytes > 0) {
-        NEARCUT_ASSIGN_OR_RETURN(frame, read_frame(index, writer.get_frame_address()));
-      }
-      writer.add_frame(frame.size());
+      const bool is_read = layer >= static_cast<std::int64_t>(first_layer) &&
+                           layer < metadata.get_layer_count() &&
+                           metadata.frames[index].stored_bytes > 0;
+      NEARCUT_RETURN_IF_ERROR(visit(panel, static_cast<Layer>(layer), is_read ? index : -1));
     }
   }
-  return writer.get_bytes();
+  return {};
 }
 
-/// Returns join_chunk_frames() for all frames of a chunk.
+/// Returns the verified frames of a chunk that is not constant, as the input of decode_chunk().
+/// `buffer` holds get_max_stored_chunk_bytes().
 [[nodiscard]] Result<ByteSpan> read_chunk_frames(const ShardInput& input,
                                                  const ShardMetadata& metadata,
                                                  std::int64_t chunk_index, std::byte* buffer);

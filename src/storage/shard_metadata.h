@@ -33,6 +33,8 @@ struct ShardLayers {
   LayerRule rule;
   /// No member of the upper layer has a quality beyond this end of `rule.upper_range`.
   std::uint8_t last_member_quality = 0;
+
+  bool operator==(const ShardLayers&) const = default;
 };
 
 /// The summary of a chunk that the header holds.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -8,10 +9,14 @@
 #include "base/result.h"
 #include "grid/dataset.h"
 #include "memory/block_pool.h"
-#include "stream/encoded_chunk.h"
 #include "stream/schema.h"
 
 namespace nearcut {
+
+struct ChunkVisit;
+
+/// The chunks of a visit (scan/encoded_chunk.h) are valid only during the call.
+using ChunkVisitor = std::function<Status(const ChunkVisit&)>;
 
 /// What a query reads from one dataset.
 struct ScanRequest {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <utility>
 
 #include "storage/binary_encoding.h"
 #include "storage/codec/chunk_values.h"
@@ -60,7 +61,6 @@ std::optional<ChunkFrames> parse_joined_frames(ByteSpan bytes) {
   BinaryDecoder decoder(bytes);
   const auto [header, background] = decoder.read_number<JoinedHeader>();
   if (header.bit_count < 1 || header.bit_count > kMaxPanelCount ||
-      header.get_word_count() > strips::kMaxWordCount ||
       !std::has_single_bit(header.element_bytes) || header.element_bytes > sizeof(background)) {
     return std::nullopt;
   }
@@ -69,16 +69,11 @@ std::optional<ChunkFrames> parse_joined_frames(ByteSpan bytes) {
   BinaryDecoder records(decoder.read_bytes(frames.panel_count * sizeof(PanelRecord)));
   for (std::size_t index = 0; index < frames.panel_count; ++index) {
     const auto record = records.read_number<PanelRecord>();
-    Panel& panel = frames.panels[index];
-    panel = {{record.first_column, record.end_column},
-             decoder.read_bytes(record.frame_bytes[0]),
-             decoder.read_bytes(record.frame_bytes[1])};
-    if (!is_valid_panel(frames, panel) ||
-        (index > 0 && panel.columns.begin != frames.panels[index - 1].columns.end)) {
-      return std::nullopt;
-    }
+    frames.panels[index] = {{record.first_column, record.end_column},
+                            decoder.read_bytes(record.frame_bytes[0]),
+                            decoder.read_bytes(record.frame_bytes[1])};
   }
-  return decoder.is_truncated() ? std::nullopt : std::optional(frames);
+  return !decoder.is_truncated() && are_frames_valid(frames) ? std::optional(frames) : std::nullopt;
 }
 
 /// Calls `visit(panel, panel_window, first_word)` for the panels that `window` touches, from left
@@ -128,6 +123,37 @@ std::optional<ChunkFrames> parse_chunk_frames(ByteSpan bytes) {
   return ChunkFrames{header->element_bytes,      header->get_row_count(),
                      header->get_column_count(), summary ? summary->fill.value_or(0) : 0,
                      /*panel_count=*/1,          {Panel{{0, header->last_column + 1}, bytes}}};
+}
+
+bool are_frames_valid(const ChunkFrames& frames) {
+  std::int64_t column = frames.panels.front().columns.begin;
+  return frames.row_count * divide_rounding_up(frames.column_count, kStripWidth) <=
+             strips::kMaxWordCount &&
+         std::ranges::all_of(frames.get_panels(), [&](const Panel& panel) {
+           return std::exchange(column, panel.columns.end) == panel.columns.begin &&
+                  is_valid_panel(frames, panel);
+         });
+}
+
+std::size_t count_joined_bytes(const ChunkFrames& frames) {
+  std::size_t byte_count = ChunkFramesWriter::get_header_bytes(frames.panel_count);
+  for (const Panel& panel : frames.get_panels()) {
+    byte_count += panel.lower.size() + panel.upper.size();
+  }
+  return byte_count;
+}
+
+ChunkFrames join_frames(const ChunkFrames& frames, std::byte* destination) {
+  ChunkFrames copy = frames;
+  ChunkFramesWriter writer(frames, destination);
+  for (Panel& panel : std::span(copy.panels).first(copy.panel_count)) {
+    for (ByteSpan* frame : {&panel.lower, &panel.upper}) {
+      std::copy_n(frame->data(), frame->size(), writer.get_frame_address());
+      *frame = {writer.get_frame_address(), frame->size()};
+      writer.add_frame(frame->size());
+    }
+  }
+  return copy;
 }
 
 ChunkFramesWriter::ChunkFramesWriter(const ChunkFrames& layout, std::byte* destination)

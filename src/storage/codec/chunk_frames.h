@@ -61,6 +61,15 @@ struct ChunkFrames {
 /// the header of each frame. Returns nothing for malformed bytes and for a Blosc frame.
 [[nodiscard]] std::optional<ChunkFrames> parse_chunk_frames(ByteSpan bytes);
 
+/// Validates the columns of the panels and the header of each frame, as parse_chunk_frames() does.
+[[nodiscard]] bool are_frames_valid(const ChunkFrames& frames);
+
+/// Returns the size of the bytes that join_frames() writes.
+[[nodiscard]] std::size_t count_joined_bytes(const ChunkFrames& frames);
+
+/// Writes the bytes that parse_chunk_frames() reads as `frames`, and returns the copied frames.
+ChunkFrames join_frames(const ChunkFrames& frames, std::byte* destination);
+
 /// Joins frames into the bytes that parse_chunk_frames() reads. They pass between nodes, but are
 /// not stored.
 class ChunkFramesWriter {

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <span>
 
 #include "base/bytes.h"
-#include "base/result.h"
 #include "grid/region.h"
+#include "storage/codec/chunk_frames.h"
+#include "storage/shard_metadata.h"
 
 namespace nearcut {
 
@@ -37,6 +37,14 @@ struct EncodedChunk {
   ChunkForm form = ChunkForm::constant;
   ByteSpan bytes;
   ChunkScope scope = ChunkScope::complete;
+  /// Unless it is null, it replaces the `bytes` of a compressed chunk, and passes
+  /// are_frames_valid().
+  const ChunkFrames* frames = nullptr;
+  /// The memory of the frames stays unchanged until their source reads a chunk of another time step
+  /// or starts a region.
+  bool is_retained = false;
+  /// Null, or what defines the layers of `frames`.
+  const ShardLayers* layers = nullptr;
 };
 
 /// The verified chunks of all variables of a scan at one position.
@@ -46,14 +54,10 @@ struct ChunkVisit {
   Region cells;
   /// The distance of `cells.lon.begin` from the first column of the open region, which may wrap.
   std::int64_t column_offset = 0;
-  /// One per variable. A compressed chunk has the shape of `chunk_region` and is no Blosc frame.
-  /// The chunk of a selected variable has no bytes if it follows, in a scan of two variables, one
-  /// of ChunkScope::kept_exactly.
+  /// One per variable. A compressed chunk has EncodedChunk::frames. The chunk of a selected
+  /// variable has no bytes if it follows, in a scan of two variables, one of
+  /// ChunkScope::kept_exactly.
   std::span<const EncodedChunk> variables;
 };
-
-/// Cropped bytes are valid only during the call, and the others until the reader advances to
-/// another row of chunks.
-using ChunkVisitor = std::function<Status(const ChunkVisit&)>;
 
 }  // namespace nearcut
