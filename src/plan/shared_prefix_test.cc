@@ -138,9 +138,13 @@ class SharedPrefixTest : public testing::Test {
     return saved_cell_count;
   }
 
-  const std::shared_ptr<const Dataset> dataset = std::make_shared<const Dataset>(
-      describe_synthetic_dataset(kDayCount, 1, /*seed=*/1, BlockShape{kDayCount, 180, 360})
-          .value());
+  std::shared_ptr<const Dataset> dataset = [] {
+    Dataset synthetic =
+        describe_synthetic_dataset(kDayCount, 1, /*seed=*/1, BlockShape{kDayCount, 180, 360})
+            .value();
+    synthetic.extents = {{{0, kDayCount}, "generated"}};
+    return std::make_shared<const Dataset>(std::move(synthetic));
+  }();
   std::deque<Member> members;
 };
 
@@ -159,6 +163,33 @@ TEST_F(SharedPrefixTest, MembersWithinTheBoxOfAnotherReadNothing) {
   EXPECT_EQ(same_grid.read_cell_count, 0);
   EXPECT_EQ(other_grid.read_cell_count, 0);
   EXPECT_EQ(other_mask.read_cell_count, 100);
+}
+
+TEST_F(SharedPrefixTest, MembersOnOtherVersionsShareOnlyEqualGenerationsAndPackings) {
+  const Region box{{0, 2}, 0, {-40, 35}, {-65, 20}};
+  const auto add_version = [&, first = dataset](const std::function<void(Dataset&)>& change) {
+    auto version = std::make_shared<Dataset>(*first);
+    ++version->version;
+    change(*version);
+    dataset = version;
+    return &add_member(box, kRegrid);
+  };
+  add_member({{0, 4}, 0, {-60, 60}, {-100, 100}}, kRegrid);
+  const Member* appended = add_version([](Dataset& version) {
+    version.extents.front().time.end = 2;
+    version.extents.push_back({{2, kDayCount}, "appended"});
+  });
+  const Member* corrected =
+      add_version([](Dataset& version) { version.extents.front().generation = "corrected"; });
+  const Member* repacked =
+      add_version([](Dataset& version) { version.variables[0].packings[0].offset += 1; });
+
+  run_scan();
+
+  expect_same_output_as_alone();
+  EXPECT_EQ(appended->read_cell_count, 0);
+  EXPECT_EQ(corrected->read_cell_count, box.get_cell_count());
+  EXPECT_EQ(repacked->read_cell_count, box.get_cell_count());
 }
 
 TEST_F(SharedPrefixTest, RegridMatchesOnlyCellsThatNoBoxEdgeCuts) {

@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "grid/version_identity.h"
 #include "memory/arena.h"
 #include "scan/chunk_slot.h"
 #include "scan/chunk_source.h"
@@ -13,6 +12,7 @@
 #include "scan/read_layout.h"
 #include "scan/segment_prefetcher.h"
 #include "scan/shared_scan.h"
+#include "scan/shared_steps.h"
 #include "stream/buffer.h"
 
 namespace nearcut {
@@ -187,24 +187,22 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return {time_index / shape.time, shape.time > 1 ? 0 : lat_index / shape.lat};
   }
 
-  /// Returns the index in `scan_` of another reader's variable, if both read the same shards.
-  [[nodiscard]] std::optional<std::size_t> find_shard_index(const Dataset& dataset,
-                                                            std::size_t variable_index) const {
+  /// Returns the index in `scan_` of another reader's variable, if both read the same shards at
+  /// `time`.
+  [[nodiscard]] std::optional<std::size_t> find_shard_index(const ScanRequest& scan,
+                                                            std::size_t variable_index,
+                                                            IndexRange time) const {
     const auto match = std::ranges::find(scan_.variable_indices, variable_index);
-    const auto get_identity = [](const Dataset& version) {
-      return std::tuple(get_version_identity(version), version.layout.segment_shape,
-                        std::string_view(version.extents.front().generation));
-    };
     if (match == scan_.variable_indices.end() || slots_.empty() ||
-        (&dataset != &dataset_ && get_identity(dataset) != get_identity(dataset_))) {
+        !have_equal_steps(scan_, scan, time)) {
       return std::nullopt;
     }
     return match - scan_.variable_indices.begin();
   }
 
-  [[nodiscard]] const ChunkSlot* find_chunk(const Dataset& dataset, std::size_t variable_index,
+  [[nodiscard]] const ChunkSlot* find_chunk(const ScanRequest& scan, std::size_t variable_index,
                                             const Region& cells) const override {
-    if (const auto shard_index = find_shard_index(dataset, variable_index)) {
+    if (const auto shard_index = find_shard_index(scan, variable_index, cells.time)) {
       const std::size_t slot_count = slots_.size() / scan_.variable_indices.size();
       for (const ChunkSlot& slot :
            std::span(slots_).subspan(*shard_index * slot_count, slot_count)) {
@@ -216,7 +214,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return nullptr;
   }
 
-  [[nodiscard]] std::optional<Region> find_needed_cells(const Dataset& dataset,
+  [[nodiscard]] std::optional<Region> find_needed_cells(const ScanRequest& scan,
                                                         std::size_t variable_index,
                                                         const Region& cells) const override {
     std::optional<Region> needed_cells;
@@ -228,7 +226,9 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
         needed_cells = extend_bounds(needed_cells, overlap);
       }
     }
-    return needed_cells && find_shard_index(dataset, variable_index) ? needed_cells : std::nullopt;
+    return needed_cells && find_shard_index(scan, variable_index, needed_cells->time)
+               ? needed_cells
+               : std::nullopt;
   }
 
   void discard_borrowed_chunks() override {
@@ -281,7 +281,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
 
   /// Extends `use` to the cells that other members will borrow.
   void add_shared_cells(std::size_t variable_index, ChunkUse& use) const {
-    if (const auto cells = member_->find_shared_cells(dataset_, variable_index, use.stored_cells)) {
+    if (const auto cells = member_->find_shared_cells(scan_, variable_index, use.stored_cells)) {
       use.needed_cells = extend_bounds(cells, use.needed_cells);
       use.is_copied_once = false;
     }
@@ -305,7 +305,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   bool borrow_chunk(ChunkSlot& slot, const SegmentPart& part, std::size_t shard_index,
                     ChunkUse use) {
     const std::size_t variable_index = scan_.variable_indices[shard_index];
-    const ChunkSlot* lender = member_->find_lender(dataset_, variable_index, use);
+    const ChunkSlot* lender = member_->find_lender(scan_, variable_index, use);
     if (lender == nullptr) {
       return false;
     }
@@ -469,7 +469,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     // A member that decodes needs even an implied selection, and would read the frame again for it.
     const bool is_shared =
         has_partners() &&
-        member_->find_shared_cells(dataset_, scan_.variable_indices[shard_index], span_cells);
+        member_->find_shared_cells(scan_, scan_.variable_indices[shard_index], span_cells);
     const auto is_omitted = [&](std::int64_t index) {
       return !is_shared && is_selection_implied(shard_index, first_slots[index]);
     };

@@ -4,21 +4,21 @@
 #include <memory>
 #include <tuple>
 
-#include "grid/version_identity.h"
+#include "scan/shared_steps.h"
 #include "stream/column_window.h"
 
 namespace nearcut {
 namespace {
 
 /// Constraints count, because a reader may replace the values of the cells that violate them.
-bool read_equal_values(const ScanRequest& left, const ScanRequest& right) {
+bool read_equal_values(const ScanRequest& left, const ScanRequest& right, IndexRange time) {
   const auto get_members = [](const ValueConstraint& constraint) {
     const auto& [variable_index, inclusive_min, inclusive_max, is_only_use] = constraint;
     return std::tuple(variable_index, inclusive_min, inclusive_max, is_only_use);
   };
   return left.variable_indices == right.variable_indices &&
          std::ranges::equal(left.constraints, right.constraints, {}, get_members, get_members) &&
-         get_version_identity(*left.dataset) == get_version_identity(*right.dataset);
+         have_equal_steps(left, right, time);
 }
 
 /// Members with a higher value run first, so that they can lead the others.
@@ -84,7 +84,7 @@ std::optional<SharedPrefix::Link> SharedPrefix::find_link(SharedPrefix& follower
   const Region& needed = follower.dataset_region_;
   const Region overlap = intersect_regions(dataset_region_, needed);
   if (overlap.empty() || overlap.level_index != needed.level_index || overlap.lon != needed.lon ||
-      !read_equal_values(scan_, follower.scan_)) {
+      !read_equal_values(scan_, follower.scan_, overlap.time)) {
     return std::nullopt;
   }
   const Region& own_region = inputs_.front()->region;

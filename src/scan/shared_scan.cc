@@ -156,11 +156,11 @@ void ScanMember::visit_other_holders(bool is_decoding_required, const Visitor& v
   }
 }
 
-const ChunkSlot* ScanMember::find_lender(const Dataset& dataset, std::size_t variable_index,
+const ChunkSlot* ScanMember::find_lender(const ScanRequest& scan, std::size_t variable_index,
                                          const ChunkUse& use) const {
   const ChunkSlot* lender = nullptr;
   visit_other_holders(/*is_decoding_required=*/false, [&](const ChunkHolder* holder) {
-    const ChunkSlot* slot = holder->find_chunk(dataset, variable_index, use.requested_cells);
+    const ChunkSlot* slot = holder->find_chunk(scan, variable_index, use.requested_cells);
     if (slot == nullptr || !slot->can_lend_chunk(use)) {
       return false;
     }
@@ -170,12 +170,12 @@ const ChunkSlot* ScanMember::find_lender(const Dataset& dataset, std::size_t var
   return lender;
 }
 
-std::optional<Region> ScanMember::find_shared_cells(const Dataset& dataset,
+std::optional<Region> ScanMember::find_shared_cells(const ScanRequest& scan,
                                                     std::size_t variable_index,
                                                     const Region& cells) const {
   std::optional<Region> shared_cells;
   visit_other_holders(/*is_decoding_required=*/true, [&](const ChunkHolder* holder) {
-    if (const auto needed_cells = holder->find_needed_cells(dataset, variable_index, cells)) {
+    if (const auto needed_cells = holder->find_needed_cells(scan, variable_index, cells)) {
       shared_cells = extend_bounds(shared_cells, *needed_cells);
     }
     return shared_cells == cells;

@@ -12,8 +12,8 @@
 
 #include "base/blocking_scope.h"
 #include "base/fiber.h"
-#include "grid/dataset.h"
 #include "memory/block_pool.h"
+#include "stream/region_reader.h"
 
 namespace nearcut {
 
@@ -33,11 +33,11 @@ class ChunkHolder {
  public:
   virtual ~ChunkHolder() = default;
   /// Returns a slot that can share `cells`, which lie in one chunk, or else nullptr.
-  [[nodiscard]] virtual const ChunkSlot* find_chunk(const Dataset& dataset,
+  [[nodiscard]] virtual const ChunkSlot* find_chunk(const ScanRequest& scan,
                                                     std::size_t variable_index,
                                                     const Region& cells) const = 0;
   /// Returns the bounding region of those of `cells` that lie in this reader's open region.
-  [[nodiscard]] virtual std::optional<Region> find_needed_cells(const Dataset& dataset,
+  [[nodiscard]] virtual std::optional<Region> find_needed_cells(const ScanRequest& scan,
                                                                 std::size_t variable_index,
                                                                 const Region& cells) const = 0;
   /// Discards every reference to the chunks of other readers.
@@ -151,12 +151,12 @@ class ScanMember final : private BlockingObserver {
 
   /// Returns a slot of another member that allows `use`, or nullptr. Prefers one that also saves
   /// the decoding. The bytes are valid until ChunkHolder::discard_borrowed_chunks().
-  [[nodiscard]] const ChunkSlot* find_lender(const Dataset& dataset, std::size_t variable_index,
+  [[nodiscard]] const ChunkSlot* find_lender(const ScanRequest& scan, std::size_t variable_index,
                                              const ChunkUse& use) const;
 
   /// Returns the bounding region of ChunkHolder::find_needed_cells() of the other members that
   /// decode their chunks.
-  [[nodiscard]] std::optional<Region> find_shared_cells(const Dataset& dataset,
+  [[nodiscard]] std::optional<Region> find_shared_cells(const ScanRequest& scan,
                                                         std::size_t variable_index,
                                                         const Region& cells) const;
 

@@ -2,9 +2,12 @@
 
 #include <deque>
 #include <latch>
+#include <map>
 #include <set>
 #include <thread>
 
+#include "scan/encoded_chunk.h"
+#include "scan/read_service.h"
 #include "scan/segment_reader.h"
 #include "storage/test_support.h"
 #include "stream/buffer.h"
@@ -16,13 +19,16 @@ class LocalReplicas final : public ReplicaAccess {
  public:
   SegmentStore* find_local_store(const SegmentPosition&) override { return local.store.get(); }
   void report_bad_shard(const ShardDescriptor&, const Error& error) override {
-    FAIL() << error.message;
+    EXPECT_TRUE(serve_request) << error.message;
   }
-  Result<Block> read_remote(const SegmentPosition&, ByteSpan) override {
-    return make_error(ErrorCode::internal, "unexpected remote read");
+  Result<Block> read_remote(const SegmentPosition&, ByteSpan request) override {
+    return serve_request ? serve_request(request)
+                         : make_error(ErrorCode::internal, "unexpected remote read");
   }
 
   TestStore local;
+  /// Is set only if local shards are missing.
+  std::function<Result<Block>(ByteSpan)> serve_request;
 };
 
 /// Requires that waits alternate with computation, and that the last call begins a wait.
@@ -43,6 +49,8 @@ class SharedScanTest : public testing::Test {
     /// Called before each row.
     std::function<void(ScanMember&, std::int64_t time_index)> run_hook = [](auto&, auto) {};
     std::vector<ValueConstraint> constraints;
+    /// Null stands for `dataset`.
+    std::shared_ptr<const Dataset> version;
     ReadStatistics statistics;
     std::string cells;
     std::set<const std::byte*> row_addresses;
@@ -75,10 +83,11 @@ class SharedScanTest : public testing::Test {
     return reading;
   }
 
-  void read_region(Reading& reading, ScanMember& member) {
+  virtual void read_region(Reading& reading, ScanMember& member) {
     const Region& region = reading.region;
-    const auto reader = create_segment_reader({dataset, {0}, reading.constraints}, replicas,
-                                              &reading.statistics, &member);
+    const auto reader = create_segment_reader(
+        {reading.version ? reading.version : dataset, {0}, reading.constraints}, replicas,
+        &reading.statistics, &member);
     ASSERT_TRUE(reader->open_region(region));
     Block row(2 * get_row_stride(region.lon.size()));
     for (std::int64_t time = region.time.begin; time < region.time.end; ++time) {
@@ -132,6 +141,31 @@ TEST_F(SharedScanTest, DecompressesEachChunkOnce) {
   EXPECT_EQ(second.statistics.read_bytes, 0);
   EXPECT_GT(second.statistics.shared_bytes, 0);
   expect_pattern(second);
+}
+
+TEST_F(SharedScanTest, VersionsShareTheStepsOfTheirCommonGenerations) {
+  load_dataset();
+  auto earlier = std::make_shared<Dataset>(*dataset);
+  earlier->extents.pop_back();
+  earlier->version = dataset->version + 1;
+  auto corrected = std::make_shared<Dataset>(*dataset);
+  corrected->extents.back().generation = "correction";
+  const auto get_corrected_bits = [](const CellIndex& cell) {
+    return get_pattern_bits(cell) + (cell.time < 5 ? 0 : 1);
+  };
+  replicas->local.write_dataset(*corrected, get_corrected_bits);
+  add_reading(tile);
+  Reading& before_append = add_reading({{0, 5}, 0, tile.lat, tile.lon});
+  before_append.version = earlier;
+  Reading& after_correction = add_reading(tile);
+  after_correction.version = corrected;
+
+  run_scan();
+
+  EXPECT_EQ(before_append.statistics.read_bytes, 0);
+  expect_pattern(before_append);
+  EXPECT_EQ(after_correction.statistics.shared_bytes, before_append.statistics.shared_bytes);
+  EXPECT_TRUE(after_correction.cells == make_cells(*dataset, 0, tile, get_corrected_bits));
 }
 
 TEST_F(SharedScanTest, PassesRowMemoryBetweenMembers) {
@@ -240,6 +274,94 @@ TEST_F(SharedScanTest, EndsCancelledMemberBeforeItsPositionIsReached) {
   };
 
   run_scan();
+}
+
+/// Has a layered variable 0 and its quality 1.
+class SharedVisitTest : public SharedScanTest {
+ protected:
+  static ValueBits get_bits(const CellIndex& cell) {
+    return cell.variable == 1 ? (cell.time + cell.lat / 3 + cell.lon / 7) % 6
+                              : cell.time + cell.lat * cell.lon % 64;
+  }
+
+  void SetUp() override {
+    Dataset layered = make_dataset({12}, 30, 128, {{12, 30, 128}, {1, 10, 64}},
+                                   {DataType::int16, DataType::int8});
+    layered.variables[1].name = layered.quality_variable_name = "quality";
+    dataset = std::make_shared<Dataset>(layered);
+    replicas = std::make_shared<LocalReplicas>();
+    replicas->local.write_dataset(layered, get_bits);
+  }
+
+  Reading& add_visits(std::optional<double> min_quality) {
+    Reading& reading = add_reading({{0, 12}, 0, {0, 30}, {0, 128}});
+    if (min_quality) {
+      reading.constraints = {{1, *min_quality, HUGE_VAL}};
+    }
+    return reading;
+  }
+
+  /// Checks the values of the kept cells, and counts the lower frames.
+  void read_region(Reading& reading, ScanMember& member) override {
+    member.set_needs_frames();
+    ScanRequest scan{dataset, {0}, reading.constraints};
+    const double min_quality = scan.constraints.empty() ? 0 : scan.constraints[0].inclusive_min;
+    scan.variable_indices.resize(1 + scan.constraints.size(), 1);
+    const auto reader = create_segment_reader(scan, replicas, &reading.statistics, &member);
+    ASSERT_TRUE(scan.constraints.empty() || reader->enable_selection(scan.constraints.front()));
+    ASSERT_TRUE(reader->open_region(reading.region));
+    const auto check_values = [&](const ChunkVisit& visit) {
+      const ChunkFrames& frames = *visit.variables.front().frames;
+      lower_frame_counts[&reading] += frames.panels.front().lower.empty() ? 0 : 1;
+      std::uint16_t values[10][64];
+      EXPECT_TRUE(
+          decode_frames(frames, {{0, 10}, {0, 64}}, reinterpret_cast<std::byte*>(values), 64));
+      for (std::int64_t index = 0; index < 10 * 64; ++index) {
+        const CellIndex cell{0, visit.cells.time.begin, 0, visit.cells.lat.begin + index / 64,
+                             visit.cells.lon.begin + index % 64};
+        const auto quality = static_cast<double>(get_bits({1, cell.time, 0, cell.lat, cell.lon}));
+        EXPECT_TRUE(quality < min_quality || values[index / 64][index % 64] == get_bits(cell));
+      }
+      return Status();
+    };
+    for (std::int64_t time = 0; time < 12 && !HasFailure(); ++time) {
+      ASSERT_TRUE(reader->visit_chunks(time, reading.region.lat, check_values));
+    }
+  }
+
+  std::map<const Reading*, int> lower_frame_counts;
+};
+
+TEST_F(SharedVisitTest, AMaskOnTheUpperLayerBorrowsOnlyThatFromAWiderMask) {
+  const Reading& wider = add_visits(3);
+  const Reading& upper = add_visits(4);
+
+  run_scan();
+
+  EXPECT_EQ(upper.statistics.read_bytes, 0);
+  EXPECT_EQ(lower_frame_counts[&upper], 0);
+  EXPECT_EQ(lower_frame_counts[&wider], 12 * 3 * 2);
+}
+
+TEST_F(SharedVisitTest, AMemberThatIsDetachedBetweenTwoVariablesReadsItsBorrowedFramesAgain) {
+  // The lender needs no quality, so the borrower reads it remotely after borrowing the values.
+  for (const ShardDescriptor& shard : list_shards(*dataset)) {
+    if (shard.key.variable_index == 1) {
+      std::filesystem::remove(replicas->local.get_path(shard.key));
+    }
+  }
+  TestStore remote;
+  remote.write_dataset(*dataset, get_bits);
+  const Reading& lender = add_visits(std::nullopt);
+  const Reading& borrower = add_visits(3);
+  replicas->serve_request = [&](ByteSpan request) {
+    lender.completed.wait();
+    return serve_read_request(*remote.store, request, [](const auto&, const auto&) {});
+  };
+
+  run_scan();
+
+  EXPECT_GT(borrower.statistics.network_bytes, 0);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <span>
 #include <type_traits>
 
 #include "storage/codec/strip_format.h"
@@ -56,6 +57,20 @@ struct LevelRows {
     return {middle ^ gray_planes[0][row], middle, gray_planes[2][row]};
   }
 };
+
+/// Implements PortableKernels::unpack_narrow_groups().
+template <typename Kernels>
+std::size_t unpack_leading_groups(const std::uint8_t*& packed,
+                                  std::span<const std::uint8_t> descriptors,
+                                  std::int16_t* numbers) {
+  const std::uint8_t* next = packed;
+  std::size_t count = 0;
+  for (; count < descriptors.size() && descriptors[count] < 16 * (kMaxPackedWidth + 1); ++count) {
+    next = Kernels::unpack_group(next, descriptors[count], numbers + count * kGroupSize);
+  }
+  packed = next;
+  return count;
+}
 
 struct PortableKernels {
   [[nodiscard]] static std::size_t count_set_bits(const void* data, std::size_t byte_count) {
@@ -111,6 +126,15 @@ struct PortableKernels {
       packed += width;
     }
     return packed;
+  }
+
+  /// Unpacks groups up to the first with byte planes, consumes their bytes, and returns their
+  /// number. Derived forms are not inlined, because their callers would keep the loop's state in
+  /// memory.
+  static std::size_t unpack_narrow_groups(const std::uint8_t*& packed,
+                                          std::span<const std::uint8_t> descriptors,
+                                          std::int16_t* numbers) {
+    return unpack_leading_groups<PortableKernels>(packed, descriptors, numbers);
   }
 
   /// Appends a byte of each of `plane_count` planes to a group's `high_bits`.

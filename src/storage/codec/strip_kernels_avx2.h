@@ -170,6 +170,12 @@ struct Avx2Kernels : PortableKernels {
     return packed + quarter_ends[3];
   }
 
+  [[NEARCUT_AVX2, gnu::noinline, gnu::flatten]] static std::size_t unpack_narrow_groups(
+      const std::uint8_t*& packed, std::span<const std::uint8_t> descriptors,
+      std::int16_t* numbers) {
+    return unpack_leading_groups<Avx2Kernels>(packed, descriptors, numbers);
+  }
+
   /// Loads one vector of R from unsigned bytes or signed 16-bit numbers.
   template <typename R, typename Narrow>
   [[NEARCUT_AVX2]] static __m256i load_widened(const Narrow* numbers) {

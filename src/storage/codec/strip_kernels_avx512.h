@@ -104,6 +104,12 @@ struct Avx512Kernels : Avx2Kernels {
     return packed + kGroupTables.quarter_ends[descriptor][3];
   }
 
+  [[NEARCUT_AVX512_VBMI2, gnu::noinline, gnu::flatten]] static std::size_t unpack_narrow_groups(
+      const std::uint8_t*& packed, std::span<const std::uint8_t> descriptors,
+      std::int16_t* numbers) {
+    return unpack_leading_groups<Avx512Kernels>(packed, descriptors, numbers);
+  }
+
   /// Adds the next `residuals` to the lanes of `values` that `presence` selects, and consumes them.
   template <typename R>
   [[NEARCUT_AVX512_VBMI2]] static __m512i add_residuals(__m512i values, Word presence,

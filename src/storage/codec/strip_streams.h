@@ -139,11 +139,17 @@ class ResidualReader {
     const std::uint8_t* packed = first_group < group_index_
                                      ? packed_ - count_group_bytes(first_group, first_group + 1)
                                      : packed_ + count_group_bytes(group_index_, first_group);
-    R* residuals = storage;
-    for (const std::uint8_t descriptor :
-         std::span(descriptors_ + first_group, descriptors_ + end_group)) {
-      packed = decode_group(packed, descriptor, residuals);
-      residuals += kGroupSize;
+    const std::span descriptors(descriptors_ + first_group, descriptors_ + end_group);
+    for (std::size_t index = 0; index < descriptors.size(); ++index) {
+      if constexpr (sizeof(R) == 2) {
+        // open_groups() has verified that `min_width_` is 0.
+        index += Kernels::unpack_narrow_groups(
+            packed, descriptors.subspan(index),
+            reinterpret_cast<std::int16_t*>(storage + index * kGroupSize));
+      }
+      if (index < descriptors.size()) {
+        packed = decode_group(packed, descriptors[index], storage + index * kGroupSize);
+      }
     }
     packed_ = packed;
     group_index_ = end_group;
@@ -171,13 +177,6 @@ class ResidualReader {
   /// Returns the end of the group.
   const std::uint8_t* decode_group(const std::uint8_t* packed, std::size_t descriptor,
                                    R* residuals) const {
-    if constexpr (sizeof(R) == 2) {
-      // open_groups() has verified that `min_width_` is 0.
-      if (descriptor < 16 * (kMaxPackedWidth + 1)) [[likely]] {
-        return Kernels::unpack_group(packed, descriptor,
-                                     reinterpret_cast<std::int16_t*>(residuals));
-      }
-    }
     descriptor += 16 * min_width_;
     const std::size_t plane_count = sizeof(R) == 2 ? 1 : count_byte_planes(descriptor >> 4);
     alignas(64) std::int16_t high_bits[kGroupSize + kKernelPaddingBytes / 2];
