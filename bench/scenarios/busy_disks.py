@@ -25,6 +25,7 @@ from bench.limited_disks import limit_storage_nodes
 from bench.scenarios.full_size import (
     HARD_DISK_OPERATIONS_PER_SECOND,
     START_DELAY_SECONDS,
+    USER_COUNT,
     LoadRunner,
 )
 from bench.users import start_client_processes
@@ -67,13 +68,15 @@ def pause_nodes_later(cluster: Cluster, delay_seconds: float) -> Iterator[None]:
 
 
 class RowRunner:
-    def __init__(self, cluster: Cluster, stack: contextlib.ExitStack, seed: int) -> None:
+    def __init__(
+        self, cluster: Cluster, stack: contextlib.ExitStack, seed: int, user_count: int
+    ) -> None:
         self._cluster = cluster
         self._settings = argparse.Namespace(
             seed=seed, disk_mib_per_second=DISK_MIB_PER_SECOND, profile=False, native_client=None
         )
         pool = stack.enter_context(start_client_processes())
-        self._loads = LoadRunner(cluster, pool, self._settings)
+        self._loads = LoadRunner(cluster, pool, self._settings, user_count)
         disks = stack.enter_context(limit_storage_nodes(cluster, HOST_MEMORY_BYTES))
         disks.set_limits(DISK_MIB_PER_SECOND * 2**20, HARD_DISK_OPERATIONS_PER_SECOND)
         evict_page_cache(list_shard_files(cluster))
@@ -108,6 +111,7 @@ def measure_busy_disks(
     day_count: int = DEFAULT_DAY_COUNT,
     rows: Sequence[str] = tuple(ROWS),
     directory: Path | None = None,
+    user_count: int = USER_COUNT,
 ) -> JsonObject:
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(
@@ -115,7 +119,7 @@ def measure_busy_disks(
         )
         if not list_shard_files(cluster):
             generate_dataset(cluster, day_count, seed, resolution=0.05)
-        runner = RowRunner(cluster, stack, seed)
+        runner = RowRunner(cluster, stack, seed, user_count)
         batch = runner.batch
         figures = {
             "batch_seconds": batch["seconds"],

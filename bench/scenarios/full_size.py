@@ -14,7 +14,6 @@ so compare its checksum with that of a run without the option.
 
 import argparse
 import contextlib
-import dataclasses
 import functools
 import json
 import os
@@ -48,7 +47,7 @@ from bench.full_size_workload import (
 )
 from bench.limited_disks import limit_storage_nodes
 from bench.load import run_query, sleep_until
-from bench.users import CLIENT_PROCESS_COUNT, add_users, connect_user, start_client_processes
+from bench.users import CLIENT_PROCESS_COUNT, connect_user, load_users, start_client_processes
 from harness.cluster import Cluster, JsonObject, start_cluster
 from nearcut.config import ClientConfig, load_config
 
@@ -128,14 +127,18 @@ def describe_answers(answers: list[SampledAnswer]) -> JsonObject:
 
 class LoadRunner:
     def __init__(
-        self, cluster: Cluster, pool: ProcessPoolExecutor, arguments: argparse.Namespace
+        self,
+        cluster: Cluster,
+        pool: ProcessPoolExecutor,
+        arguments: argparse.Namespace,
+        user_count: int = USER_COUNT,
     ) -> None:
         self._cluster, self._pool, self._arguments = cluster, pool, arguments
         self._root = load_config(cluster.config_path)
         self._client = connect_user(self._root)
         axes = self._client.dataset("sst").describe()["axes"]
         self._day_count, self._resolution = axes["time"]["size"], 180 / axes["lat"]["size"]
-        self._users = self._load_users()
+        self._users = load_users(cluster, user_count)
         self._scan_bytes = self._estimate_scan_bytes()
 
     def _estimate_scan_bytes(self) -> float:
@@ -144,15 +147,6 @@ class LoadRunner:
         query = make_main_job(days) | {"cache": False}
         runs = [run_query(self._client, query) for _ in range(PROBE_COUNT)]
         return min(run.statistics["read_bytes"] for run in runs) * self._day_count / len(days)
-
-    def _load_users(self) -> list[ClientConfig]:
-        """Adds the users once for each cluster."""
-        path = self._cluster.directory / "full-size-tokens.json"
-        if not path.exists():
-            tokens = [user.token for user in add_users(self._cluster, USER_COUNT)]
-            path.touch(0o600)
-            path.write_text(json.dumps(tokens))
-        return [dataclasses.replace(self._root, token=t) for t in json.loads(path.read_text())]
 
     def _draw_submissions(self, load: str) -> list[Submission]:
         arguments = self._arguments
@@ -256,6 +250,7 @@ def parse_arguments() -> argparse.Namespace:
         default=True,
         help="print the profile of each large load, which needs nodes of 0.3.0 or later",
     )
+    parser.add_argument("--users", type=int, default=USER_COUNT)
     parser.add_argument("--small-rate", type=float, default=20, help="queries per second")
     parser.add_argument("--small-seconds", type=float, default=10)
     arguments = parser.parse_args()
@@ -285,7 +280,9 @@ def main() -> None:
             cluster = Cluster(Path(os.environ["NEARCUT_CONFIG"]).parent, [], {})
         else:
             cluster = start_local_cluster(arguments, stack)
-        runner = LoadRunner(cluster, stack.enter_context(start_client_processes()), arguments)
+        runner = LoadRunner(
+            cluster, stack.enter_context(start_client_processes()), arguments, arguments.users
+        )
         for name in arguments.loads:
             if not arguments.deployed:
                 evict_page_cache(list_shard_files(cluster))

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "executor/capacity.h"
 #include "executor/node_scheduler.h"
 #include "gateway/file_response.h"
 #include "gateway/routes.h"
@@ -17,20 +18,28 @@ namespace {
 
 /// Leaves room for a cursor.
 constexpr std::size_t kMaxRequestBytes = kMaxQueryBytes + kMebibyte;
+/// Small queries wait for slow clients only while at most this fraction of their slots is in use.
+constexpr std::int64_t kClientBoundSlotDivisor = 4;
 
 /// Writes the result stream. The response starts with the first frame, so that an early failure can
 /// still be an HTTP error.
 class StreamSink final : public ResultSink {
  public:
-  StreamSink(HttpExchange& exchange, const ClientLinkService& client_links,
-             const QueryRequest& request)
+  StreamSink(HttpExchange& exchange, const Gateway& gateway, const QueryRequest& request)
       : exchange_(exchange),
-        client_links_(client_links),
+        gateway_(gateway),
         cursor_(request.cursor),
         partition_index_(request.partition_index) {}
 
   Status accept_plan(const QueryPlan& plan, std::function<Status()> check_interruption) override {
     exchange_.set_interruption_check(std::move(check_interruption));
+    if (is_small_query(plan)) {
+      // The job then ends without waiting for its client, and frees its slot and its memory.
+      exchange_.set_spool_condition([&admission = gateway_.small_admission] {
+        const AdmissionLoad load = admission.get_load();
+        return load.running_count > load.capacity.slot_count / kClientBoundSlotDivisor;
+      });
+    }
     return partition_index_
                ? encoder_.begin_partition(*std::exchange(cursor_, std::nullopt), *partition_index_,
                                           plan.computation_id, plan.result_tiling.get_tile_count())
@@ -52,7 +61,7 @@ class StreamSink final : public ResultSink {
     if (!offer) {
       return {};
     }
-    return std::bind_front(&ClientLinkService::select_compression, &client_links_,
+    return std::bind_front(&ClientLinkService::select_compression, &gateway_.client_links,
                            exchange_.get_user().name, *offer, exchange_.is_client_local());
   }
 
@@ -62,20 +71,22 @@ class StreamSink final : public ResultSink {
     if (!outcome) {
       return encoder_.write_failure(outcome.error());
     }
-    const Status status = encoder_.write_manifest(Json::parse(*outcome));
+    exchange_.delay_next_write();
+    const Status status = encoder_.write_manifest(*outcome);
     return status ? status : encoder_.write_failure({status.error()});
   }
 
  private:
   Status write_bytes(std::initializer_list<ByteSpan> parts) {
     if (!std::exchange(has_started_, true)) {
+      exchange_.delay_next_write();
       NEARCUT_RETURN_IF_ERROR(exchange_.begin_stream(kResultStreamContentType));
     }
     return exchange_.write_stream(parts);
   }
 
   HttpExchange& exchange_;
-  const ClientLinkService& client_links_;
+  const Gateway& gateway_;
   std::optional<Cursor> cursor_;
   const std::optional<std::int64_t> partition_index_;
   bool has_started_ = false;
@@ -106,7 +117,7 @@ Status serve_query(Gateway& gateway, const std::shared_ptr<FileResponder>& files
   if (const auto format_name = exchange.find_query_parameter("format")) {
     return files->serve_query(std::move(request), *format_name, exchange);
   }
-  StreamSink sink(exchange, gateway.client_links, request);
+  StreamSink sink(exchange, gateway, request);
   const QueryOutcome outcome = run_query(gateway, exchange, std::move(request), sink);
   return outcome || sink.has_started() ? sink.end_stream(outcome)
                                        : send_failure(exchange, outcome.error());

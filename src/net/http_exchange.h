@@ -86,6 +86,12 @@ class HttpExchange {
                                             std::optional<std::uint64_t> content_length = {}) = 0;
   /// Sends the concatenation of `parts` at once.
   [[nodiscard]] virtual Status write_stream(std::initializer_list<ByteSpan> parts) = 0;
+  /// Makes the next begin_stream() or write_stream(), if it is short, part of the write after it or
+  /// of the response's end, which saves a packet.
+  virtual void delay_next_write() = 0;
+  /// Once writes have waited 100 ms for the client in total and `should_spool` returns true, they
+  /// no longer wait, as far as the spool has room. The rest is sent after the handler returns.
+  virtual void set_spool_condition(std::function<bool()> should_spool) = 0;
 
   /// Returns false once the client has disconnected or the server is stopping. Never blocks.
   [[nodiscard]] virtual bool is_client_connected() const = 0;

@@ -26,6 +26,10 @@ constexpr std::size_t kCopyBufferBytes = 16 * kKibibyte;
 constexpr std::size_t kMaxUnreservedBytes = 16 * kKibibyte;
 constexpr std::int64_t kMinBodyBytesPerSecond = 4 * kKibibyte;
 constexpr std::chrono::milliseconds kInterruptionCheckInterval{100};
+constexpr std::chrono::milliseconds kMinBlockedTimeBeforeSpooling{100};
+/// Bounds the number of files of a spooled stream.
+constexpr std::size_t kStreamSpoolBytes = 16 * kMebibyte;
+constexpr std::size_t kMaxDelayedBytes = 4 * kKibibyte;
 constexpr std::chrono::seconds kDiscardTimeout{2};
 constexpr std::string_view kLineEnd = "\r\n";
 
@@ -268,7 +272,7 @@ Status HttpSession::reserve_memory(std::size_t byte_count,
 
 Status HttpSession::release_memory() {
   exchange_.reservation = {};
-  return send_spooled_output();
+  return send_spooled_output(WritePolicy::wait);
 }
 
 Result<Spool> HttpSession::spool_bytes(ByteSpan bytes) {
@@ -283,86 +287,126 @@ void HttpSession::set_header(std::string_view name, std::string_view value) {
       stored_value, [](unsigned char character) { return std::iscntrl(character) != 0; }, ' ');
 }
 
-Status HttpSession::wait_until_writable(int poll_events) {
+/// Returns false if `policy` ends the wait.
+Result<bool> HttpSession::wait_until_writable(int poll_events, WritePolicy policy) {
   const Clock::time_point deadline = Clock::now() + exchange_.stall_timeout;
   do {
+    if (policy == WritePolicy::wait_unless_spooling && !exchange_.is_spooling) {
+      exchange_.is_spooling = exchange_.blocked_time >= kMinBlockedTimeBeforeSpooling &&
+                              exchange_.should_spool && exchange_.should_spool();
+    }
+    if (policy != WritePolicy::wait && (policy == WritePolicy::stop || exchange_.is_spooling)) {
+      return false;
+    }
     if (exchange_.check_interruption) {
       NEARCUT_RETURN_IF_ERROR(exchange_.check_interruption());
     }
-    if (socket_.wait_for_events(poll_events, kInterruptionCheckInterval)) {
-      return {};
+    const Clock::time_point start_time = Clock::now();
+    const bool is_writable = socket_.wait_for_events(poll_events, kInterruptionCheckInterval);
+    exchange_.blocked_time += Clock::now() - start_time;
+    if (is_writable) {
+      return true;
     }
   } while (Clock::now() < deadline);
   return make_disconnection_error(
       fmt::format("it accepted no data for {} ms", exchange_.stall_timeout.count()));
 }
 
-/// Removes the bytes that the socket accepts from `parts`, which with `may_wait` are all.
-Status HttpSession::write_to_socket(std::span<ByteSpan>& parts, bool may_wait) {
+/// Removes the bytes that the socket accepts from `parts`, which with WritePolicy::wait are all.
+Status HttpSession::write_to_socket(std::span<ByteSpan>& parts, WritePolicy policy) {
   if (std::exchange(has_write_failed_, true)) {
     return make_disconnection_error("an earlier write failed");
   }
-  for (consume_bytes(parts, 0); !parts.empty();) {
+  consume_bytes(parts, 0);
+  for (bool is_writable = true; is_writable && !parts.empty();) {
     const Result<Transfer> transfer = socket_.write_some(parts);
     if (!transfer) {
       return make_disconnection_error(transfer.error().message);
     }
     consume_bytes(parts, transfer->byte_count);
     if (transfer->awaited_events != 0) {
-      if (!may_wait) {
-        break;
-      }
-      NEARCUT_RETURN_IF_ERROR(wait_until_writable(transfer->awaited_events));
+      NEARCUT_ASSIGN_OR_RETURN(is_writable, wait_until_writable(transfer->awaited_events, policy));
     }
   }
   has_write_failed_ = false;
   return {};
 }
 
-Status HttpSession::write_or_spool(std::vector<ByteSpan> parts) {
-  std::span<ByteSpan> pending_parts = parts;
-  if (exchange_.spooled_output.empty()) {
-    NEARCUT_RETURN_IF_ERROR(write_to_socket(pending_parts, /*may_wait=*/false));
+/// Removes the spooled bytes from `parts`, which after success are all.
+Status HttpSession::spool_output(std::span<ByteSpan>& parts, std::size_t min_capacity_bytes) {
+  std::vector<Spool>& spools = exchange_.spooled_output;
+  const std::size_t byte_count = count_bytes(parts);
+  if (byte_count > (spools.empty() ? 0 : spools.back().get_free_bytes())) {
+    NEARCUT_ASSIGN_OR_RETURN(
+        Spool spool,
+        spools_.create_spool(exchange_.user.name, std::max(byte_count, min_capacity_bytes)));
+    spools.push_back(std::move(spool));
   }
-  if (pending_parts.empty()) {
-    return {};
+  for (consume_bytes(parts, 0); !parts.empty(); consume_bytes(parts, parts.front().size())) {
+    NEARCUT_RETURN_IF_ERROR(spools.back().append_bytes(parts.front()));
   }
-  // After a gap in the output, nothing more may be sent.
-  const bool had_write_failed = std::exchange(has_write_failed_, true);
-  NEARCUT_ASSIGN_OR_RETURN(Spool spool,
-                           spools_.create_spool(exchange_.user.name, count_bytes(pending_parts)));
-  for (const ByteSpan part : pending_parts) {
-    NEARCUT_RETURN_IF_ERROR(spool.append_bytes(part));
-  }
-  exchange_.spooled_output.push_back(std::move(spool));
-  has_write_failed_ = had_write_failed;
   return {};
 }
 
-Status HttpSession::send_spooled_output() {
+Status HttpSession::write_or_spool(std::vector<ByteSpan> parts) {
+  std::span<ByteSpan> pending_parts = parts;
+  if (exchange_.spooled_output.empty()) {
+    NEARCUT_RETURN_IF_ERROR(write_to_socket(pending_parts, WritePolicy::stop));
+  }
+  Status status = spool_output(pending_parts, /*min_capacity_bytes=*/0);
+  // After a gap in the output, nothing more may be sent.
+  has_write_failed_ |= !status;
+  return status;
+}
+
+Status HttpSession::send_spooled_output(WritePolicy policy) {
   std::vector<std::byte> buffer;
-  for (const Spool& spool : std::exchange(exchange_.spooled_output, {})) {
-    for (std::size_t offset = 0; offset < spool.size(); offset += buffer.size()) {
-      buffer.resize(std::min(kCopyBufferBytes, spool.size() - offset));
-      if (Status status = spool.read_at(offset, buffer); !status) {
-        has_write_failed_ = true;
-        return status;
-      }
-      ByteSpan part = buffer;
-      std::span<ByteSpan> parts(&part, 1);
-      NEARCUT_RETURN_IF_ERROR(write_to_socket(parts, /*may_wait=*/true));
+  std::size_t& offset = exchange_.sent_spool_bytes;
+  for (std::vector<Spool>& spools = exchange_.spooled_output; !spools.empty();) {
+    if (offset == spools.front().size()) {
+      spools.erase(spools.begin());
+      offset = 0;
+      continue;
+    }
+    buffer.resize(std::min(kCopyBufferBytes, spools.front().size() - offset));
+    if (Status status = spools.front().read_at(offset, buffer); !status) {
+      has_write_failed_ = true;
+      return status;
+    }
+    ByteSpan part = buffer;
+    std::span<ByteSpan> parts(&part, 1);
+    NEARCUT_RETURN_IF_ERROR(write_to_socket(parts, policy));
+    offset += buffer.size() - count_bytes(parts);
+    if (!parts.empty()) {
+      break;
     }
   }
   return {};
 }
 
 Status HttpSession::write_all(std::vector<ByteSpan> parts) {
+  if (std::exchange(exchange_.is_next_write_delayed, false) &&
+      exchange_.delayed_output.size() + count_bytes(parts) <= kMaxDelayedBytes) {
+    for (const ByteSpan part : parts) {
+      exchange_.delayed_output += as_string_view(part);
+    }
+    return {};
+  }
+  const std::string delayed_output = std::exchange(exchange_.delayed_output, {});
+  parts.insert(parts.begin(), as_byte_span(delayed_output));
   if (exchange_.reservation.get_bytes() > 0 || exchange_.is_waiting_for_memory) {
     return write_or_spool(std::move(parts));
   }
-  NEARCUT_RETURN_IF_ERROR(send_spooled_output());
   std::span<ByteSpan> pending_parts = parts;
-  return write_to_socket(pending_parts, /*may_wait=*/true);
+  NEARCUT_RETURN_IF_ERROR(send_spooled_output(WritePolicy::wait_unless_spooling));
+  if (exchange_.spooled_output.empty()) {
+    NEARCUT_RETURN_IF_ERROR(write_to_socket(pending_parts, WritePolicy::wait_unless_spooling));
+  }
+  if (spool_output(pending_parts, kStreamSpoolBytes)) {
+    return {};
+  }
+  NEARCUT_RETURN_IF_ERROR(send_spooled_output(WritePolicy::wait));
+  return write_to_socket(pending_parts, WritePolicy::wait);
 }
 
 /// Returns the text of the response's header.
@@ -456,7 +500,9 @@ std::chrono::milliseconds HttpSession::get_idle_time() const {
 Status HttpSession::end_response(const Status& status) {
   if (exchange_.is_response_started) {
     const bool needs_last_chunk = status && exchange_.is_chunked && get_method() != "HEAD";
-    return needs_last_chunk ? write_all({as_byte_span("0\r\n\r\n")}) : status;
+    exchange_.is_next_write_delayed = false;
+    const Status write_status = write_all({as_byte_span(needs_last_chunk ? "0\r\n\r\n" : "")});
+    return status ? write_status : status;
   }
   if (status) {
     return send_response({}, {}, 204);

@@ -63,11 +63,18 @@ class HttpSession final : public HttpExchange {
   Status begin_stream(std::string_view content_type,
                       std::optional<std::uint64_t> content_length) override;
   Status write_stream(std::initializer_list<ByteSpan> parts) override;
+  void delay_next_write() override { exchange_.is_next_write_delayed = true; }
+  void set_spool_condition(std::function<bool()> should_spool) override {
+    exchange_.should_spool = std::move(should_spool);
+  }
   bool is_client_connected() const override;
   bool is_client_local() const override { return socket_.is_peer_local(); }
   std::chrono::milliseconds get_idle_time() const override;
 
  private:
+  /// What a write does when the socket is full.
+  enum class WritePolicy : std::uint8_t { stop, wait, wait_unless_spooling };
+
   struct ExchangeState {
     std::function<Status()> check_interruption;
     std::chrono::milliseconds stall_timeout{};
@@ -94,6 +101,14 @@ class HttpSession final : public HttpExchange {
     std::size_t response_bytes = 0;
     /// Written bytes that the socket has not accepted yet.
     std::vector<Spool> spooled_output;
+    /// The part of the first spool that the socket has accepted.
+    std::size_t sent_spool_bytes = 0;
+    bool is_next_write_delayed = false;
+    std::string delayed_output;
+    std::function<bool()> should_spool;
+    /// Stays true once `should_spool` has returned true.
+    bool is_spooling = false;
+    std::chrono::nanoseconds blocked_time{};
   };
 
   Result<std::string> read_whole_body(std::size_t max_bytes,
@@ -105,10 +120,11 @@ class HttpSession final : public HttpExchange {
   Status reserve_body_memory(std::size_t byte_count);
   Result<std::size_t> read_some(MutableByteSpan destination,
                                 std::chrono::steady_clock::time_point deadline);
-  Status wait_until_writable(int poll_events);
-  Status write_to_socket(std::span<ByteSpan>& parts, bool may_wait);
+  Result<bool> wait_until_writable(int poll_events, WritePolicy policy);
+  Status write_to_socket(std::span<ByteSpan>& parts, WritePolicy policy);
+  Status spool_output(std::span<ByteSpan>& parts, std::size_t min_capacity_bytes);
   Status write_or_spool(std::vector<ByteSpan> parts);
-  Status send_spooled_output();
+  Status send_spooled_output(WritePolicy policy);
   Status write_all(std::vector<ByteSpan> parts);
   Result<std::string> start_response(int http_status, std::string_view content_type,
                                      std::optional<std::uint64_t> content_length);

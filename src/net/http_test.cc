@@ -263,6 +263,40 @@ TEST_F(HttpTest, HandlerWithReservationDoesNotWaitForItsClient) {
   EXPECT_TRUE(handler_outcome_.get_future().get());
 }
 
+TEST_F(HttpTest, SpooledStreamEndsBeforeItsClientReadsAndArrivesWhole) {
+  std::string expected_body;
+  for (int index = 0; expected_body.size() < 40 * kMebibyte; ++index) {
+    expected_body += std::to_string(index);
+  }
+  std::promise<void> handler_finished;
+  start_server([&](HttpExchange& exchange) -> Status {
+    exchange.set_spool_condition([] { return true; });
+    exchange.set_stall_timeout(1h);
+    exchange.delay_next_write();
+    NEARCUT_RETURN_IF_ERROR(exchange.begin_stream("text/plain"));
+    constexpr std::size_t kPartBytes = 1'000'003;
+    for (std::size_t offset = 0; offset < expected_body.size(); offset += kPartBytes) {
+      NEARCUT_RETURN_IF_ERROR(exchange.write_stream(
+          {as_byte_span(std::string_view(expected_body).substr(offset, kPartBytes))}));
+    }
+    exchange.delay_next_write();
+    handler_finished.set_value();
+    return exchange.write_stream({as_byte_span("end")});
+  });
+  std::string body;
+  const std::future<void> finished = handler_finished.get_future();
+
+  ASSERT_TRUE(post_request({.on_body = [&](ByteSpan bytes) -> Status {
+    if (finished.wait_for(60s) != std::future_status::ready) {
+      return make_error(ErrorCode::internal, "the handler waits for its client");
+    }
+    body += as_string_view(bytes);
+    return {};
+  }}));
+
+  EXPECT_TRUE(body == expected_body + "end");
+}
+
 TEST_F(HttpTest, ReservesMemoryForRouteThatDeclaresNone) {
   std::atomic<std::size_t> reserved_bytes = 0;
   start_server([&](HttpExchange& exchange) {

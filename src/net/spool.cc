@@ -53,6 +53,7 @@ Result<std::string> Spool::read_text() const {
 
 Result<Spool> SpoolStore::create_spool(const std::string& user_name, std::size_t capacity_bytes) {
   Spool spool;
+  spool.capacity_bytes_ = capacity_bytes;
   MemoryBudget* const memory = options_.memory;
   if (memory != nullptr && capacity_bytes > kMaxUnreservedBytes) {
     if (capacity_bytes + memory->get_limit_bytes() / 2 <= memory->get_available_bytes()) {

@@ -21,8 +21,9 @@ namespace nearcut {
 class Spool {
  public:
   [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t get_free_bytes() const { return capacity_bytes_ - size_; }
 
-  /// Requires that size() stays within the capacity given to SpoolStore::create_spool().
+  /// Requires `bytes.size()` <= get_free_bytes(). After an error, the spool is unchanged.
   [[nodiscard]] Status append_bytes(ByteSpan bytes);
   /// Fills `destination`, which must end at or before size().
   [[nodiscard]] Status read_at(std::size_t offset, MutableByteSpan destination) const;
@@ -32,6 +33,7 @@ class Spool {
   friend class SpoolStore;
 
   std::size_t size_ = 0;
+  std::size_t capacity_bytes_ = 0;
   Reservation user_reservation_;
   Reservation reservation_;
   std::string memory_;

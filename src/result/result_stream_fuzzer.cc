@@ -35,7 +35,7 @@ std::vector<std::string> encode_response(const std::optional<Cursor>& cursor) {
                                     [&](const std::string& frame) {
                                       return encoder.write_buffer(as_byte_span(frame)).has_value();
                                     }) &&
-                encoder.write_manifest(Json::object());
+                encoder.write_manifest("{}");
   return frames;
 }
 

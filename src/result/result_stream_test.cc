@@ -62,7 +62,7 @@ class ResultStreamTest : public testing::Test {
     for (const std::string& frame : frames) {
       NEARCUT_RETURN_IF_ERROR(encoder.write_buffer(as_byte_span(frame)));
     }
-    return encoder.write_manifest({{"read_bytes", 7}});
+    return encoder.write_manifest(R"({"read_bytes":7})");
   }
 
   std::string get_response() const {

@@ -99,7 +99,7 @@ Result<bool> ResultStreamEncoder::record_buffer(const ResultBufferHeader& header
   return true;
 }
 
-Status ResultStreamEncoder::write_manifest(const Json& statistics) {
+Status ResultStreamEncoder::write_manifest(std::string statistics_text) {
   if (const std::int64_t count = cursor_.get_complete_segment_count(selected_ranks_);
       count != selected_ranks_.size()) {
     return make_error(ErrorCode::internal, "only {} of {} result segments were delivered", count,
@@ -107,7 +107,7 @@ Status ResultStreamEncoder::write_manifest(const Json& statistics) {
   }
   return write_message(ResultFrameType::manifest,
                        format_manifest({cursor_.computation_id, segment_count_, sent_buffer_count_,
-                                        format_json(statistics)}));
+                                        std::move(statistics_text)}));
 }
 
 Status ResultStreamEncoder::write_failure(const QueryFailure& failure) {

@@ -52,7 +52,7 @@ class ResultStreamEncoder {
 
   /// `statistics` is an object. Returns ErrorCode::internal if a result segment of this response is
   /// incomplete.
-  [[nodiscard]] Status write_manifest(const Json& statistics);
+  [[nodiscard]] Status write_manifest(std::string statistics_text);
 
   [[nodiscard]] Status write_failure(const QueryFailure& failure);
 

@@ -17,6 +17,8 @@ constexpr double kMinLinkSaving = 1.05;
 /// An earlier cut is not trusted to be smaller than this. A few tasks that read almost nothing must
 /// not move a strongly reducing chain behind the link.
 constexpr double kMinTrustedLinkBytes = 0.03;
+/// A whole result up to this size crosses the link sooner than the round trip of an earlier cut.
+constexpr double kMaxUncutResultBytes = 64 * kKibibyte;
 constexpr double kMinOverflowLinkBytes = 0.3;
 /// The part of a task's CPU time that moving the task does not save.
 constexpr double kFixedTaskNanoseconds = 1e6;
@@ -241,7 +243,10 @@ CutChoice PlacementModel::choose_cuts(double stored_ratio) const {
   };
   CutChoice cuts{.preferred_cut = profile_.max_cut_index};
   double least_bytes = get_bytes(cuts.preferred_cut);
-  for (std::size_t cut_index = profile_.max_cut_index; cut_index-- > profile_.min_cut_index;) {
+  const bool is_result_negligible = partial_bytes_ == 0 && cuts.preferred_cut == stages_.size() &&
+                                    profile_.result_bytes <= kMaxUncutResultBytes;
+  for (std::size_t cut_index = profile_.max_cut_index;
+       !is_result_negligible && cut_index-- > profile_.min_cut_index;) {
     const double link_bytes = get_bytes(cut_index);
     if (std::max(kMinLinkSaving * link_bytes, kMinTrustedLinkBytes) < least_bytes) {
       cuts.preferred_cut = cut_index;
