@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/deploy/cluster_files.h"
 #include "cli/deploy/local_cluster.h"
+#include "cli/deploy/rack_advice.h"
 #include "cli/deploy/rolling_restart.h"
 #include "cli/output.h"
 #include "cli/replication_commands.h"
@@ -16,8 +17,9 @@ std::filesystem::path get_client_config_path(const Arguments& arguments) {
 }
 
 Status run_up(const Arguments& arguments) {
-  LocalClusterOptions options{arguments.find_integer("--storage"),
-                              arguments.find_integer("--compute")};
+  LocalClusterOptions options{
+      arguments.find_integer("--storage"), arguments.find_integer("--compute"),
+      arguments.find_integer("--metadata"), arguments.find_integer("--racks")};
   for (const auto& [option, key] : std::map<std::string, std::string>{
            {"--memory", "memory"}, {"--threads", "worker_threads"}, {"--tls", "tls"}}) {
     if (const auto text = arguments.find_text(option)) {
@@ -57,6 +59,8 @@ void print_status(const Json& cluster) {
                     node.value("reason", node.value("is_leader", false) ? "leader" : "")});
   }
   print_table(rows);
+  fmt::print("\n");
+  print_failure_tolerance(cluster);
   fmt::print("\n{}\n", format_replication_summary(cluster.at("replication")));
   for (const std::string& problem : cluster.value("problems", std::vector<std::string>())) {
     fmt::print("Problem: {}\n", escape_control_characters(problem));
@@ -82,6 +86,9 @@ Status run_init(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const ClusterFiles files,
                            ClusterFiles::open(arguments.get_text("--dir")));
   NEARCUT_RETURN_IF_ERROR(files.write_deployment(inventory));
+  for (const std::string& warning : list_rack_warnings(inventory)) {
+    fmt::print(stderr, "warning: {}\n", escape_control_characters(warning));
+  }
   fmt::print(stderr,
              "Wrote the files of {} nodes. Copy each {}/nodes/ID to its host, and run "
              "`sudo sh ID/install.sh` there.\n",
@@ -124,6 +131,10 @@ Command make_up_command() {
       .parameters = {make_directory_option(),
                      {"--storage", "Storage nodes (4 in a new cluster)", ValueType::integer, "N"},
                      {"--compute", "Compute nodes (3 in a new cluster)", ValueType::integer, "N"},
+                     {"--metadata", "The etcd members of a new cluster, 3 (default) or 5",
+                      ValueType::integer, "N"},
+                     {"--racks", "Assign the new nodes of each role in turn to this many racks",
+                      ValueType::integer, "N"},
                      {"--memory", "Each node's memory budget (512MiB in a new cluster)",
                       ValueType::text, "SIZE"},
                      {"--threads", "Each node's worker threads", ValueType::integer, "N"},

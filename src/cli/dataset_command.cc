@@ -6,6 +6,7 @@
 #include "cli/discard_confirmation.h"
 #include "cli/output.h"
 #include "cli/query_arguments.h"
+#include "cli/replication_commands.h"
 #include "cli/rewrite_command.h"
 #include "client/catalog_write.h"
 #include "client/ingest/ingest_session.h"
@@ -77,8 +78,8 @@ void print_dataset(const Json& dataset) {
     rows.push_back({"variable " + name, join_names(properties)});
   }
   rows.push_back({"size", format_byte_size(dataset.at("uncompressed_bytes"))});
-  for (const char* key :
-       {"segment_shape", "chunk_shape", "quality_variable", "segment_count", "allowed_users"}) {
+  for (const char* key : {"segment_shape", "chunk_shape", "quality_variable", "segment_count",
+                          "replica_count", "allowed_users"}) {
     if (!dataset.at(key).empty()) {
       rows.push_back({key, format_value(dataset.at(key))});
     }
@@ -366,6 +367,7 @@ Command make_dataset_command() {
            .parameters = {dataset},
            .run = abort_ingests},
           make_rewrite_command(dataset),
+          make_set_replicas_command(dataset),
           {.name = "restrict",
            .summary = "Allow only the named users and administrators to use a dataset",
            .examples = {"nearcut dataset restrict sst alice bob"},

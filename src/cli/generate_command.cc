@@ -1,7 +1,7 @@
-#include "catalog/records/placement_map.h"
 #include "cli/commands.h"
 #include "cli/discard_confirmation.h"
 #include "cli/progress_line.h"
+#include "cli/replication_commands.h"
 #include "cli/segment_shape_option.h"
 #include "client/ingest/ingest_session.h"
 #include "storage/synthetic_dataset.h"
@@ -20,7 +20,7 @@ Result<std::int64_t> synthesize_and_commit(IngestSession& session) {
   ProgressLine progress;
   const auto show_progress = [&](std::int64_t earlier_count, std::int64_t written_count) {
     progress.show_fraction(static_cast<double>(earlier_count + written_count) /
-                               static_cast<double>(shard_count * kReplicaCount),
+                               static_cast<double>(shard_count * session.get_replica_count()),
                            fmt::format("generating {} segments", segment_count));
   };
   IngestOutcome outcome;
@@ -43,6 +43,7 @@ Result<std::int64_t> synthesize_and_commit(IngestSession& session) {
 
 Status generate_dataset(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const auto segment_shape, parse_segment_shape(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t replica_count, parse_replicas_option(arguments));
   const auto seed = static_cast<std::uint64_t>(*arguments.find_integer("--seed"));
   NEARCUT_ASSIGN_OR_RETURN(
       Dataset dataset,
@@ -60,7 +61,8 @@ Status generate_dataset(const Arguments& arguments) {
       const auto session,
       IngestSession::begin(connection, {.dataset = dataset,
                                         .synthetic_seed = seed,
-                                        .confirm_replacement = confirm_replacement}));
+                                        .confirm_replacement = confirm_replacement,
+                                        .replica_count = replica_count}));
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t version, synthesize_and_commit(*session));
   fmt::print(stderr, "generated version {} of dataset '{}': {} x {} x {} cells in {} segments\n",
              version, dataset.name, dataset.grid.time->size(), dataset.grid.lat->size(),
@@ -94,6 +96,7 @@ Command make_generate_command() {
                           .default_value = "0"},
                          make_segment_shape_option(),
                          make_quality_variable_option(),
+                         make_replicas_option(),
                          make_yes_flag()},
           .run = generate_dataset};
 }

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/discard_confirmation.h"
 #include "cli/progress_line.h"
+#include "cli/replication_commands.h"
 #include "cli/segment_shape_option.h"
 #include "cli/source_options.h"
 #include "client/ingest/ingest.h"
@@ -63,6 +64,13 @@ Result<IngestOptions> parse_options(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(options.series_options, parse_series_options(arguments));
   NEARCUT_ASSIGN_OR_RETURN(options.segment_shape, parse_segment_shape(arguments));
   options.quality_variable = arguments.find_text("--quality-variable");
+  NEARCUT_ASSIGN_OR_RETURN(options.replica_count, parse_replicas_option(arguments));
+  if (options.replica_count != 0 && is_change_mode(options.mode)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--append and --update keep the replica count; omit --replicas, and run "
+                      "`nearcut dataset set-replicas {} {}`",
+                      options.dataset_name, options.replica_count);
+  }
   NEARCUT_ASSIGN_OR_RETURN(options.memory_bytes, parse_byte_size(arguments.get_text("--memory")));
   NEARCUT_RETURN_IF_ERROR(parse_part(arguments.get_text("--part"), options));
   options.max_reader_count = arguments.find_integer("--readers");
@@ -183,6 +191,7 @@ Command make_ingest_command() {
             .is_repeated = true},
            make_segment_shape_option(),
            make_quality_variable_option(),
+           make_replicas_option(),
            {.name = "--append",
             .help = "Add time steps after the dataset's last one",
             .type = ValueType::flag},

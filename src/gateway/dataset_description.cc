@@ -103,6 +103,7 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
   description["chunk_shape"] = describe_shape(dataset.layout.chunk_shape);
   description["quality_variable"] =
       dataset.quality_variable_name.empty() ? Json() : Json(dataset.quality_variable_name);
+  description["replica_count"] = snapshot.placement->get_replica_count(version.name());
   description["run_length"] = dataset.layout.run_length;
   description["segment_count"] = get_segment_count(dataset);
   for (const TimeExtent& extent : dataset.extents) {

@@ -2,7 +2,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
-#include "catalog/records/placement_transactions.h"
+#include "catalog/records/dataset_changes.h"
+#include "catalog/records/dataset_validation.h"
+#include "catalog/records/pool_health.h"
+#include "catalog/records/replica_counts.h"
 #include "catalog/replication/catalog_lease.h"
 #include "gateway/data_routes.h"
 #include "replica/data_messages.h"
@@ -10,6 +13,8 @@
 
 namespace nearcut {
 namespace {
+
+constexpr std::size_t kMaxListedDatasetCount = 20;
 
 struct NodeGroupCounts {
   std::int64_t assigned = 0;
@@ -55,27 +60,26 @@ Json describe_nodes(const PlacementMap& map, const std::vector<Member>& members,
   return nodes;
 }
 
-/// Returns the groups whose replicas share a rack although the cluster has several. The balancer
-/// prefers that to a single replica while all nodes of the other racks are excluded.
-std::set<std::size_t> find_single_rack_groups(const PlacementMap& map,
-                                              const Membership& membership) {
-  std::map<NodeId, std::string> racks;
-  std::set<std::string> rack_names;
-  const auto members = membership.get_members();
-  for (const Member& member : *members) {
-    if (member.role == NodeRole::storage && !map.draining_nodes.contains(member.id)) {
-      racks[member.id] = member.rack;
-      rack_names.insert(member.rack);
+/// All users see the result, so it names no restricted dataset.
+Json describe_pool(const DataSnapshot& snapshot, const PoolHealth& pool) {
+  Json description{{"replica_count", pool.replica_count},
+                   {"group_count", pool.group_count},
+                   {"degraded_group_count", pool.degraded_group_count},
+                   {"moving_group_count", pool.moving_group_count},
+                   {"tolerated_failure_count", pool.tolerated_failure_count}};
+  if (const auto count = pool.tolerated_failure_count_after_rack_loss) {
+    description["tolerated_failure_count_after_rack_loss"] = *count;
+  }
+  if (pool.replica_count == kMaxReplicaCount) {
+    description["dataset_count"] = snapshot.placement->three_replica_datasets.size();
+    Json& names = description["dataset_names"] = Json::array();
+    for (const std::string& name : snapshot.placement->three_replica_datasets) {
+      if (names.size() < kMaxListedDatasetCount && check_dataset_access(snapshot, name, User{})) {
+        names.push_back(name);
+      }
     }
   }
-  std::set<std::size_t> group_indices;
-  for (std::size_t index = 0; rack_names.size() > 1 && index < map.groups.size(); ++index) {
-    const auto& [first_id, second_id] = map.groups[index].replicas;
-    if (!racks[first_id].empty() && racks[first_id] == racks[second_id]) {
-      group_indices.insert(index);
-    }
-  }
-  return group_indices;
+  return description;
 }
 
 Result<Json> describe_replication(const ReplicationDependencies& node) {
@@ -87,19 +91,18 @@ Result<Json> describe_replication(const ReplicationDependencies& node) {
                            read_replica_reports(node.etcd, node.membership));
   const PlacementMap& map = *snapshot->placement;
   std::map<NodeId, NodeGroupCounts> counts;
-  const std::set<std::size_t> single_rack_groups = find_single_rack_groups(map, node.membership);
-  std::int64_t degraded_count = 0;
   for (std::size_t index = 0; index < map.groups.size(); ++index) {
-    bool is_degraded = single_rack_groups.contains(index);
     for (const NodeId& id : map.groups[index].get_holders()) {
       const bool is_replica = map.groups[index].has_replica(id);
       ++(is_replica ? counts[id].assigned : counts[id].outgoing);
-      if (is_replica && !is_replica_complete(map, index, id, reports)) {
-        ++counts[id].incomplete;
-        is_degraded = true;
-      }
+      counts[id].incomplete += is_replica && !is_replica_complete(map, index, id, reports) ? 1 : 0;
     }
-    degraded_count += is_degraded ? 1 : 0;
+  }
+  std::int64_t degraded_count = 0;
+  Json pools = Json::array();
+  for (const PoolHealth& pool : assess_pools(map, *node.membership.get_members(), reports)) {
+    degraded_count += pool.degraded_group_count;
+    pools.push_back(describe_pool(*snapshot, pool));
   }
   const auto moving_count = std::ranges::count_if(map.groups, &PlacementGroup::is_moving);
   return Json{
@@ -109,25 +112,60 @@ Result<Json> describe_replication(const ReplicationDependencies& node) {
       {"degraded_group_count", degraded_count},
       {"moving_group_count", moving_count},
       {"open_ingest_count", snapshot->ingests.size()},
+      {"pools", std::move(pools)},
       {"nodes", describe_nodes(map, *node.membership.get_members(), reports, counts)}};
 }
 
 Status show_replication(const ReplicationDependencies& node, HttpExchange& exchange) {
   constexpr std::size_t kTextBytesPerNode = 200;
-  NEARCUT_RETURN_IF_ERROR(
-      exchange.reserve_json_memory(kTextBytesPerNode * node.membership.get_members()->size()));
+  constexpr std::size_t kPoolTextBytes = 2 * kKibibyte;
+  NEARCUT_RETURN_IF_ERROR(exchange.reserve_json_memory(
+      kPoolTextBytes + kTextBytesPerNode * node.membership.get_members()->size()));
   NEARCUT_ASSIGN_OR_RETURN(const Json description, describe_replication(node));
   return exchange.send_json(description);
 }
 
-Status write_node(const ReplicationDependencies& node, const HttpExchange& exchange,
-                  std::string_view operation, const DataCatalog::TransactionBuilder& build) {
+Status write_resource(const ReplicationDependencies& node, const HttpExchange& exchange,
+                      const std::string& log_key, std::string_view operation,
+                      const DataCatalog::TransactionBuilder& build) {
   NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
                            read_write_token(exchange, node.etcd, operation));
   NEARCUT_RETURN_IF_ERROR(node.catalog.commit_write(
-      get_write_log_key(ResourceKind::node, exchange.get_path_parameter("node")), token,
+      log_key, token,
       [&](const DataSnapshot& snapshot) { return build(snapshot).map(make_planned_write); }));
   return node.lease.publish_writes();
+}
+
+Status write_node(const ReplicationDependencies& node, const HttpExchange& exchange,
+                  std::string_view operation, const DataCatalog::TransactionBuilder& build) {
+  return write_resource(node, exchange,
+                        get_write_log_key(ResourceKind::node, exchange.get_path_parameter("node")),
+                        operation, build);
+}
+
+Status change_replica_count(const ReplicationDependencies& node, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
+  NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kKibibyte));
+  JsonObjectReader reader(body, "the request");
+  const auto replica_count = reader.get_required<std::int64_t>("replica_count");
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  const auto build = [&](const DataSnapshot& snapshot) -> Result<Transaction> {
+    NEARCUT_RETURN_IF_ERROR(check_dataset_access(snapshot, name, exchange.get_user()));
+    const auto versions = list_readable_versions(snapshot, name);
+    if (versions.empty()) {
+      return make_unknown_dataset_error(snapshot, name);
+    }
+    NEARCUT_RETURN_IF_ERROR(check_version_owner(snapshot, *versions.back(), exchange.get_user(),
+                                                "change the replica count of"));
+    return build_replica_count_transaction(snapshot, *node.membership.get_members(), name,
+                                           replica_count);
+  };
+  const std::string operation = fmt::format("replica_count={}", replica_count);
+  NEARCUT_RETURN_IF_ERROR(write_resource(
+      node, exchange, get_write_log_key(ResourceKind::dataset, name), operation, build));
+  log_info("user '{}' set {} on dataset '{}'", exchange.get_user().name, operation, name);
+  return {};
 }
 
 Status set_draining(const ReplicationDependencies& node, HttpExchange& exchange, bool is_draining) {
@@ -137,12 +175,12 @@ Status set_draining(const ReplicationDependencies& node, HttpExchange& exchange,
     if (!member || member->role != NodeRole::storage) {
       return make_error(ErrorCode::not_found, "'{}' is not a storage node of this cluster", id);
     }
-    if (is_draining) {
-      map.draining_nodes.insert(id);
-    } else {
+    if (!is_draining) {
       map.draining_nodes.erase(id);
+      return {};
     }
-    return {};
+    map.draining_nodes.insert(id);
+    return check_storage_node_count(map, *node.membership.get_members());
   };
   NEARCUT_RETURN_IF_ERROR(write_node(
       node, exchange, is_draining ? "drain" : "cancel drain", [&](const DataSnapshot& snapshot) {
@@ -222,13 +260,18 @@ void add_storage_problems(Json& cluster) {
 }
 
 void add_rack_problem(const ReplicationDependencies& node, Json& cluster) {
-  const std::size_t group_count =
-      find_single_rack_groups(*node.catalog.get_snapshot()->placement, node.membership).size();
-  if (group_count > 0) {
-    cluster["problems"].push_back(
-        fmt::format("{} placement groups have both replicas in one rack; start or add a storage "
-                    "node in another rack, or remove the nodes of the other racks",
-                    group_count));
+  for (const PoolHealth& pool : assess_pools(*node.catalog.get_snapshot()->placement,
+                                             *node.membership.get_members(), /*reports=*/{})) {
+    if (pool.misplaced_group_count > 0) {
+      cluster["problems"].push_back(fmt::format(
+          "{} placement groups {}; start or add a storage node in another rack, or remove the "
+          "nodes of the other racks",
+          pool.misplaced_group_count,
+          pool.replica_count == kDefaultReplicaCount
+              ? "have both replicas in one rack"
+              : "lack a node or a rack for their third replica"));
+      return;
+    }
   }
 }
 
@@ -250,6 +293,8 @@ void add_replication_routes(HttpServer& server, const ReplicationDependencies& n
                    std::bind_front(start_draining, node));
   server.add_route("DELETE", "/v1/replication/draining/{node}", Role::admin,
                    std::bind_front(stop_draining, node));
+  server.add_route("PUT", "/v1/datasets/{dataset}/replicas", Role::ingest,
+                   std::bind_front(change_replica_count, node));
   server.add_route("DELETE", "/v1/cluster/nodes/{node}", Role::admin,
                    std::bind_front(remove_node, node));
 }

@@ -9,6 +9,7 @@
 #include "catalog/records/dataset_validation.h"
 #include "catalog/records/detached_jobs.h"
 #include "catalog/records/placement_transactions.h"
+#include "catalog/records/replica_counts.h"
 #include "grid/appended_attributes.h"
 #include "ingest/ingest_attempt.h"
 
@@ -74,6 +75,30 @@ Status protect_stored_attributes(const DataSnapshot& snapshot, const Dataset& ba
     source.grid.time = time;
   }
   return {};
+}
+
+/// Returns the transaction that gives dataset `name` the `replica_count` of a request. An ingest
+/// that fails must not leave the stored versions with fewer replicas, so it cannot lower the count.
+Result<Transaction> plan_replica_count(const DataSnapshot& snapshot, const Membership& membership,
+                                       const std::string& name, std::int64_t replica_count,
+                                       const User& user) {
+  if (replica_count == 0) {
+    return Transaction{};
+  }
+  NEARCUT_RETURN_IF_ERROR(validate_replica_count(replica_count));
+  const auto current_count = static_cast<std::int64_t>(snapshot.placement->get_replica_count(name));
+  const auto versions = list_readable_versions(snapshot, name);
+  if (!versions.empty() && replica_count != current_count) {
+    NEARCUT_RETURN_IF_ERROR(
+        check_version_owner(snapshot, *versions.back(), user, "change the replica count of"));
+    if (replica_count < current_count) {
+      return make_error(ErrorCode::failed_precondition,
+                        "dataset '{0}' has {1} replicas, which an ingest cannot lower; run "
+                        "`nearcut dataset set-replicas {0} {2}` first",
+                        name, current_count, replica_count);
+    }
+  }
+  return build_replica_count_transaction(snapshot, *membership.get_members(), name, replica_count);
 }
 
 /// A time axis that exceeds `budget` takes all of it.
@@ -179,7 +204,15 @@ IngestState IngestOpener::describe_ingest(const IngestRecord& ingest) const {
   state.set_generation(ingest.extent().generation());
   state.set_upload_time_begin(ingest.extent().time_begin());
   state.set_renewal_interval_seconds(renewal_interval_seconds_);
-  state.set_placement_map(serialize_placement_map(*catalog_.get_snapshot()->placement));
+  // The names of other datasets may be restricted.
+  PlacementMap map = *catalog_.get_snapshot()->placement;
+  const std::size_t pool_size = map.get_pool_size();
+  std::erase_if(map.three_replica_datasets,
+                [&](const std::string& name) { return name != ingest.version().name(); });
+  if (map.three_replica_datasets.empty()) {
+    map.groups.resize(pool_size);
+  }
+  state.set_placement_map(serialize_placement_map(map));
   const auto members = membership_.get_members();
   for (const Member& member : *members) {
     if (member.role == NodeRole::storage) {
@@ -224,14 +257,17 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
                         "an append cannot change the existing time steps of dataset '{}'", name);
     }
   }
+  const auto plan_replicas = [&, count = request.replica_count()](const DataSnapshot& snapshot) {
+    return plan_replica_count(snapshot, membership_, name, count, user);
+  };
   if (request.is_dry_run()) {
+    NEARCUT_RETURN_IF_ERROR(plan_replicas(*base));
     return IngestState();
   }
   if (request.has_synthetic_seed()) {
     proposal.set_synthetic_seed(request.synthetic_seed());
     proposal.mutable_version()->set_is_synthetic(true);
   }
-  proposal.set_placement_epoch(base->placement->epoch);
   proposal.set_renewal_time(get_record_time());
   proposal.set_user(user.name);
   proposal.set_job_id(job_id);
@@ -239,7 +275,16 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
 
   const std::string key = get_attempt_key(std::move(request), record);
   const auto plan_opening = [&](const DataSnapshot& current) -> Result<PlannedWrite> {
+    NEARCUT_ASSIGN_OR_RETURN(const Transaction placement, current.ingests.contains(key)
+                                                              ? Transaction{}
+                                                              : plan_replicas(current));
+    NEARCUT_ASSIGN_OR_RETURN(
+        const PlacementMap map,
+        placement.puts.empty() ? *current.placement : parse_placement_map(placement.puts[0].value));
+    proposal.set_placement_epoch(map.epoch);
     NEARCUT_ASSIGN_OR_RETURN(PlannedWrite write, plan_attempt_opening(current, key, proposal));
+    std::ranges::copy(placement.conditions, std::back_inserter(write.transaction.conditions));
+    std::ranges::copy(placement.puts, std::back_inserter(write.transaction.puts));
     NEARCUT_RETURN_IF_ERROR(capacity_.check_transaction(
         write.transaction,
         proposal.change().is_append() ? CatalogGrowth::append : CatalogGrowth::ordinary));

@@ -109,7 +109,9 @@ Result<CommitProgress> JobPoller::poll_jobs(MessageType type, const PlacementMap
                 join_names({failed_nodes.begin(), failed_nodes.end()}));
     summary.progress.set_is_running(true);
     NEARCUT_RETURN_IF_ERROR(update_placement(catalog_, membership_, [&](PlacementMap& current) {
-      return current.epoch == map.epoch ? exclude_nodes(current, failed_nodes) : Status{};
+      return current.epoch == map.epoch
+                 ? exclude_nodes(current, failed_nodes, *membership_.get_members())
+                 : Status{};
     }));
   }
   return summary.progress;

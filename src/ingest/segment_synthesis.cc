@@ -57,7 +57,8 @@ struct Synthesis {
         if (stop_token.stop_requested()) {
           return make_error(ErrorCode::cancelled, "generation was stopped");
         }
-        const NodeId& writer = map.groups[group_index].replicas[choose_replica_index(position)];
+        const std::vector<NodeId>& replicas = map.groups[group_index].replicas;
+        const NodeId& writer = replicas[choose_replica_index(position, replicas.size())];
         if (writer == synthesizer.node_id && index++ == claimed_index && !has_failed) {
           NEARCUT_RETURN_IF_ERROR(write_segment(position, batch));
           claimed_index = next_index++;

@@ -1,21 +1,10 @@
 #include "ingest/upload_repair.h"
 
 #include <algorithm>
-#include <span>
 
 #include "ingest/ingest_attempt.h"
 
 namespace nearcut {
-namespace {
-
-/// Returns whether `node_id`, a replica, was none when `group` was last complete.
-bool is_moving_to_node(const PlacementGroup& group, const NodeId& node_id) {
-  const std::span former(group.former_replicas);
-  return group.is_moving() &&
-         std::ranges::count(former.first(std::min(former.size(), kReplicaCount)), node_id) == 0;
-}
-
-}  // namespace
 
 Status copy_missed_uploads(const ShardCopier::Dependencies& node, BlobService& blobs,
                            VersionResolver& resolver, WriteMeter& meter,
@@ -24,7 +13,7 @@ Status copy_missed_uploads(const ShardCopier::Dependencies& node, BlobService& b
   const PlacementMap& map = *snapshot->placement;
   std::vector<std::size_t> group_indices = map.list_node_groups(node.node_id);
   std::erase_if(group_indices, [&](std::size_t index) {
-    return options.is_incoming_only && !is_moving_to_node(map.groups[index], node.node_id);
+    return options.is_incoming_only && !map.groups[index].is_new_holder(node.node_id);
   });
   if (group_indices.empty()) {
     return {};

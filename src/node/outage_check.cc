@@ -50,9 +50,41 @@ class OutageCheck final : public Service {
       add_witness_problem(down_ids, problems);
       add_ingest_problem(map, down_ids, problems);
     }
+    cluster["catalog"] = describe_catalog(cluster.at("nodes"), down_ids);
   }
 
  private:
+  LeaseRecord read_lease_record() const {
+    return read_lease_view(std::bind_front(&CatalogCache::find_entry, &context_.catalog)).record;
+  }
+
+  /// The tolerated failures are those of further etcd members or witnesses with which writes work.
+  Json describe_catalog(const Json& nodes, const std::set<NodeId>& down_ids) const {
+    std::int64_t member_count = 0;
+    std::int64_t ready_count = 0;
+    for (const Json& node : nodes) {
+      if (node.at("role") == "metadata") {
+        ++member_count;
+        ready_count += node.at("state") == "ready" ? 1 : 0;
+      }
+    }
+    std::int64_t failure_count = std::max<std::int64_t>(ready_count - (member_count / 2 + 1), -1);
+    const LeaseRecord record = read_lease_record();
+    for (const LeaseConfiguration* configuration : {&record.current(), &record.former()}) {
+      const auto& ids = configuration->witness_ids();
+      const auto live_count =
+          std::ranges::count_if(ids, [&](const NodeId& id) { return !down_ids.contains(id); });
+      while (!ids.empty() && failure_count >= 0 &&
+             (live_count < failure_count ||
+              !is_write_quorum(live_count - failure_count, ids.size()))) {
+        --failure_count;
+      }
+    }
+    return {{"etcd_member_count", member_count},
+            {"witness_ids", record.current().witness_ids()},
+            {"tolerated_failure_count", failure_count}};
+  }
+
   /// A node with an expired certificate cannot report it, because its peers refuse it.
   void add_certificate_problems(const std::vector<Json*>& nodes, Json& problems) const {
     if (!context_.config.is_tls_enabled) {
@@ -74,9 +106,10 @@ class OutageCheck final : public Service {
     }
   }
 
-  static void add_ingest_problem(PlacementMap map, const std::set<NodeId>& down_ids,
-                                 Json& problems) {
-    if (const Status status = exclude_nodes(map, down_ids); !status && !map.groups.empty()) {
+  void add_ingest_problem(PlacementMap map, const std::set<NodeId>& down_ids,
+                          Json& problems) const {
+    if (const Status status = exclude_nodes(map, down_ids, *context_.membership.get_members());
+        !status && !map.groups.empty()) {
       problems.push_back(
           fmt::format("ingests fail, because {}; start them, add storage nodes, or cancel a drain",
                       status.error().message));
@@ -103,8 +136,7 @@ class OutageCheck final : public Service {
   }
 
   void add_witness_problem(const std::set<NodeId>& down_ids, Json& problems) const {
-    const LeaseRecord record =
-        read_lease_view(std::bind_front(&CatalogCache::find_entry, &context_.catalog)).record;
+    const LeaseRecord record = read_lease_record();
     for (const LeaseConfiguration* configuration : {&record.current(), &record.former()}) {
       const auto& witness_ids = configuration->witness_ids();
       std::set<NodeId> missing_ids;

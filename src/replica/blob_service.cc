@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/hash.h"
+#include "base/text.h"
 #include "catalog/records/placement_transactions.h"
 #include "replica/data_messages.h"
 #include "replica/data_service.h"
@@ -60,8 +61,9 @@ Result<std::string> BlobService::store_blob(std::string_view bytes) {
                          .puts = {{pin_key, ""}}};
     }
     return build_placement_transaction(
-        snapshot, *membership_.get_members(),
-        [&](PlacementMap& map) { return exclude_nodes(map, unreachable); });
+        snapshot, *membership_.get_members(), [&](PlacementMap& map) {
+          return exclude_nodes(map, unreachable, *membership_.get_members());
+        });
   };
   do {
     NEARCUT_RETURN_IF_ERROR(catalog_.update_records(pin_or_exclude));
@@ -195,10 +197,10 @@ Result<std::set<NodeId>> BlobService::send_blobs(const PlacementMap& map,
       }
     }
     for (const PlacementGroup* group : groups) {
-      const auto& [first_id, second_id] = group->replicas;
-      if (unreachable.contains(first_id) && unreachable.contains(second_id)) {
-        return make_error(ErrorCode::unavailable,
-                          "storage nodes '{}' and '{}' are both unreachable", first_id, second_id);
+      if (std::ranges::all_of(group->replicas,
+                              [&](const NodeId& id) { return unreachable.contains(id); })) {
+        return make_error(ErrorCode::unavailable, "the storage nodes [{}] are all unreachable",
+                          join_names(group->replicas));
       }
     }
   }

@@ -7,6 +7,7 @@
 #include "catalog/records/dataset_versions.h"
 #include "catalog/records/detached_jobs.h"
 #include "catalog/records/record_removal.h"
+#include "catalog/records/replica_counts.h"
 #include "catalog/records/suffix_records.h"
 #include "catalog/replication/backup.h"
 #include "replica/data_messages.h"
@@ -94,7 +95,7 @@ void finish_moves(PlacementMap& map, const ReplicaReports& reports, std::int64_t
       return is_replica_complete(map, index, id, reports);
     };
     if (group.epoch <= max_group_epoch && std::ranges::all_of(group.replicas, is_complete)) {
-      group.former_replicas.clear();
+      group.finish_move();
     }
   }
 }
@@ -132,7 +133,7 @@ Status CatalogController::control_catalog() {
       control_placement().and_then([this] { return request_upload_checks(); });
   if (Clock::now() >= expiry_time_) {
     const std::chrono::nanoseconds cpu_time = get_thread_cpu_time();
-    const Status status = expire_records();
+    const Status status = expire_records().and_then([this] { return expire_replica_count(); });
     expiry_time_ = Clock::now() + kExpirySleepToWorkRatio * (get_thread_cpu_time() - cpu_time);
     NEARCUT_RETURN_IF_ERROR(status);
   }
@@ -198,6 +199,19 @@ Status CatalogController::expire_records() {
   return last_failure;
 }
 
+Status CatalogController::expire_replica_count() {
+  const auto build = [this](const DataSnapshot& snapshot) -> Result<Transaction> {
+    const auto name = find_unused_replica_count(snapshot);
+    return name ? build_replica_count_transaction(snapshot, *node_.membership.get_members(), *name,
+                                                  kDefaultReplicaCount)
+                : Transaction{};
+  };
+  if (find_unused_replica_count(*node_.catalog.get_snapshot())) {
+    NEARCUT_RETURN_IF_ERROR(node_.catalog.update_records(build));
+  }
+  return {};
+}
+
 bool CatalogController::is_restore_tag_obsolete(const DataSnapshot& snapshot,
                                                 const VersionRecord& version) {
   if (!version.is_extended() || intact_generations_.contains(version.generation()) ||
@@ -224,7 +238,8 @@ Status CatalogController::control_placement() {
     const auto edit = [&](PlacementMap& map) {
       finish_moves(map, reports, get_max_finishable_epoch(snapshot));
       readmit_nodes(map, transitions.returned_nodes, reports);
-      exclusion_status = exclude_nodes(map, transitions.lost_nodes);
+      exclusion_status =
+          exclude_nodes(map, transitions.lost_nodes, *node_.membership.get_members());
       return Status{};
     };
     return build_placement_transaction(snapshot, *node_.membership.get_members(), edit);

@@ -52,6 +52,8 @@ class CatalogController {
 
   [[nodiscard]] Status control_catalog();
   [[nodiscard]] Status expire_records();
+  /// Resets the replica count of one name that has no files left.
+  [[nodiscard]] Status expire_replica_count();
   [[nodiscard]] RemovalFilter make_expiry_filter(const DataSnapshot& snapshot);
   /// Returns whether only the tag of a catalog restore retains the extended `version`, and its
   /// blobs were collected before that restore. It is then readable only without its record.

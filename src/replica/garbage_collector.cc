@@ -1,5 +1,7 @@
 #include "replica/garbage_collector.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <future>
 
@@ -45,8 +47,9 @@ bool has_become_needed(const std::string& blob_id, const DataSnapshot& previous,
 
 std::vector<bool> find_held_groups(const PlacementMap& map, const NodeId& node_id) {
   std::vector<bool> is_held;
-  for (const PlacementGroup& group : map.groups) {
-    is_held.push_back(group.has_holder(node_id));
+  for (std::size_t index = 0; index < map.groups.size(); ++index) {
+    // A returning node may have the third copy that such a group lacks.
+    is_held.push_back(map.groups[index].has_holder(node_id) || map.lacks_replica(index));
   }
   return is_held;
 }
@@ -56,7 +59,7 @@ std::string describe_shards(std::size_t count, std::string_view uuid, std::strin
 }
 
 std::string describe_move(const PlacementGroup& group) {
-  return fmt::format("the group has moved to '{}' and '{}'", group.replicas[0], group.replicas[1]);
+  return fmt::format("the group has moved to '{}'", fmt::join(group.replicas, "' and '"));
 }
 
 void log_deletion(std::string_view files, std::string_view reason) {
@@ -113,7 +116,10 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
   NEARCUT_RETURN_IF_ERROR(node_.lease.publish_cache());
   const auto held_groups = find_held_groups(*snapshot->placement, node_.node_id);
   const bool have_disks_changed = std::exchange(disk_epoch_, disk_epoch) != disk_epoch;
-  if (std::exchange(held_groups_, held_groups) != held_groups || have_disks_changed) {
+  const std::int64_t count_epoch = snapshot->placement->replica_count_epoch;
+  const bool have_pools_changed = std::exchange(replica_count_epoch_, count_epoch) != count_epoch;
+  if (std::exchange(held_groups_, held_groups) != held_groups || have_disks_changed ||
+      have_pools_changed) {
     collected_datasets_.clear();
     collected_attempts_.clear();
   }

@@ -21,7 +21,7 @@ namespace nearcut {
 
 /// Deletes and logs the files of this node that no version or open ingest attempt needs and that a
 /// record has ended: a RemovalRecord, a version that uses only part of its generation, or a map
-/// whose group has moved away, once both of its replicas confirm that they have the files. It keeps
+/// whose group has moved away, once all of its replicas confirm that they have the files. It keeps
 /// and reports the files that the catalog does not know. Not thread-safe.
 ///
 /// It must not run concurrently with the check that precedes a ReplicaReport, or the node could
@@ -97,7 +97,7 @@ class GarbageCollector {
   [[nodiscard]] Status collect_generation(Pass& pass, const Dataset& dataset,
                                           const std::string& generation,
                                           const std::set<std::int64_t>* segment_times);
-  /// Returns those of `keys` of which both replicas have verified their copies.
+  /// Returns those of `keys` of which all replicas have verified their copies.
   [[nodiscard]] Result<std::vector<ShardKey>> confirm_shards(Pass& pass,
                                                              const PlacementGroup& group,
                                                              std::vector<ShardKey> keys);
@@ -131,6 +131,7 @@ class GarbageCollector {
   /// Whether this node is a holder, for each group.
   std::vector<bool> held_groups_;
   std::uint64_t disk_epoch_ = 0;
+  std::int64_t replica_count_epoch_ = 0;
   std::map<std::string, CollectedDataset> collected_datasets_;
   /// The generations of the open attempts that have no moved upload left here.
   std::set<std::string> collected_attempts_;

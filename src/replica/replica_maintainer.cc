@@ -227,9 +227,10 @@ bool ReplicaMaintainer::is_repair_delayed() {
 
 Status ReplicaMaintainer::exclude_own_node(const PlacementMap& map) {
   if (!map.list_node_groups(node_.config.id).empty()) {
-    NEARCUT_RETURN_IF_ERROR(update_placement(
-        catalog_, node_.membership,
-        [this](PlacementMap& current) { return exclude_nodes(current, {node_.config.id}); }));
+    NEARCUT_RETURN_IF_ERROR(
+        update_placement(catalog_, node_.membership, [this](PlacementMap& current) {
+          return exclude_nodes(current, {node_.config.id}, *node_.membership.get_members());
+        }));
     log_warning("gave all placement groups to other nodes, because the disks cannot hold them");
   }
   return {};

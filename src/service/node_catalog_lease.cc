@@ -183,7 +183,8 @@ LeaseConfiguration NodeCatalogLease::select_configuration(const LeaseConfigurati
   if (const CatalogCache::Entry entry = catalog_.find_entry(get_placement_key())) {
     map = parse_placement_map(entry->value).value_or(PlacementMap{});
   }
-  return select_lease_configuration(current, *membership_.get_members(), map.draining_nodes);
+  return select_lease_configuration(current, *membership_.get_members(), map.draining_nodes,
+                                    /*has_three_replicas=*/!map.three_replica_datasets.empty());
 }
 
 Status NodeCatalogLease::refresh_catalog(bool is_quick) {

@@ -141,6 +141,7 @@ def call_dataset_operations(call_operation):
     for role in ("Ingest", "Register", "Admin"):
         assert call_operation(f"get{role}WriteToken")
     call_operation("transferDataset", {"owner": "root"}, dataset="sst")
+    call_operation("setReplicaCount", {"replica_count": 2}, dataset="sst")
     call_operation("deleteDataset", dataset="sst")
     assert call_operation("restoreVersion", {"version": 1}, dataset="sst")["version"] == 2
     assert call_operation("tagVersion", {}, dataset="sst", tag="paper")["version"] == 2

@@ -83,11 +83,11 @@ void Machine::start_service() {
   wake_threads(&stop_count);
 }
 
-Cluster::Cluster() : config_(draw_common_config()) {
+Cluster::Cluster(Topology topology) : topology(topology), config_(draw_common_config()) {
   add_machine("etcd").run_service = [this] {
     return etcd.serve_clients({format_host(kFirstHost), kEtcdPort});
   };
-  const int storage_count = static_cast<int>(draw_integer(3, 4));
+  const int storage_count = topology.storage_count;
   // Half of the clusters have one or two relays, and the other nodes follow those.
   const auto add_relay = [this](const char* id, int machine_index) {
     config_.catalog_relays.push_back(
@@ -105,14 +105,16 @@ Cluster::Cluster() : config_(draw_common_config()) {
   for (int count = storage_count; count > 0; --count) {
     add_storage_node();
   }
-  for (const char* id : {"gateway-0", "gateway-1"}) {
-    gateways.push_back(&add_node(NodeRole::compute, id, /*disk_count=*/1));
+  for (int index = 0; index < topology.gateway_count; ++index) {
+    gateways.push_back(
+        &add_node(NodeRole::compute, fmt::format("gateway-{}", index), index, /*disk_count=*/1));
   }
 }
 
 void Cluster::add_storage_node() {
-  const std::string id = fmt::format("storage-{}", storage_nodes.size());
-  storage_nodes.push_back(&add_node(NodeRole::storage, id, draw_integer(1, 2)));
+  const std::size_t index = storage_nodes.size();
+  storage_nodes.push_back(&add_node(NodeRole::storage, fmt::format("storage-{}", index),
+                                    index % std::max(topology.rack_count, 1), draw_integer(1, 2)));
 }
 
 Connection Cluster::connect_client(std::string_view token) const {
@@ -132,11 +134,13 @@ Machine& Cluster::add_machine(std::string name) {
   return machine;
 }
 
-Machine& Cluster::add_node(NodeRole role, const std::string& id, std::int64_t disk_count) {
+Machine& Cluster::add_node(NodeRole role, const std::string& id, std::size_t rack_index,
+                           std::int64_t disk_count) {
   Machine& machine = add_machine(id);
   NodeConfig config = config_;
   config.id = id;
   config.role = role;
+  config.rack = machine.rack = topology.rack_count > 0 ? fmt::format("rack-{}", rack_index) : "";
   config.transport_address.host = config.http_address.host = format_host(machine.host);
   for (std::int64_t index = 0; index < disk_count; ++index) {
     const std::string disk_name = fmt::format("{}-disk-{}", id, index);

@@ -20,6 +20,7 @@ inline constexpr std::string_view kDataDirectoryName = "data";
 struct Machine {
   std::string name;
   int host = 0;
+  std::string rack;
   std::vector<FileSystem*> disks;
   std::function<Status()> run_service;
   /// The latest process.
@@ -35,11 +36,18 @@ struct Machine {
   void start_service();
 };
 
+struct Topology {
+  int storage_count = 0;
+  int gateway_count = 2;
+  /// Storage nodes are assigned in turn to this many racks. Unless it is 0, gateway i is in rack i.
+  int rack_count = 0;
+};
+
 /// Real nodes with seeded settings, and a simulated etcd.
 class Cluster {
  public:
   /// Starts all services without waiting for them.
-  Cluster();
+  explicit Cluster(Topology topology);
 
   void add_storage_node();
 
@@ -51,6 +59,7 @@ class Cluster {
   /// ErrorCode::failed_precondition if a node refuses etcd's catalog.
   [[nodiscard]] Status check_health(const Connection& connection) const;
 
+  const Topology topology;
   EtcdServer etcd;
   /// The first one runs etcd.
   std::deque<Machine> machines;
@@ -59,7 +68,8 @@ class Cluster {
 
  private:
   Machine& add_machine(std::string name);
-  Machine& add_node(NodeRole role, const std::string& id, std::int64_t disk_count);
+  Machine& add_node(NodeRole role, const std::string& id, std::size_t rack_index,
+                    std::int64_t disk_count);
 
   NodeConfig config_;
 };

@@ -166,7 +166,8 @@ Dataset draw_empty_dataset(const std::string& name) {
 }
 
 Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection, Dataset base,
-                                                    const StepWrites& steps) {
+                                                    const StepWrites& steps,
+                                                    std::int64_t replica_count) {
   const auto time_axis = std::make_shared<Axis>(*base.grid.time);
   time_axis->values.clear();
   for (std::int64_t day = 0; day < std::ssize(steps); ++day) {
@@ -179,6 +180,7 @@ Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection
   IngestRequest request;
   request.is_change = !base.extents.empty();
   request.may_discard_data = true;
+  request.replica_count = replica_count;
   request.fingerprint = std::to_string(steps.back());
   request.confirm_replacement = [] { return Status{}; };
   request.dataset = std::move(base);

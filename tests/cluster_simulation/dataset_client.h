@@ -15,10 +15,12 @@ namespace nearcut::cluster_simulation {
 [[nodiscard]] Dataset draw_empty_dataset(const std::string& name);
 
 /// Begins an attempt that writes the days of `steps`, and uploads its shards. `base` is a fetched
-/// suffix for a change, or else the result of draw_empty_dataset().
+/// suffix for a change, or else the result of draw_empty_dataset(). See BeginIngestRequest for
+/// `replica_count`.
 [[nodiscard]] Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection,
                                                                   Dataset base,
-                                                                  const StepWrites& steps);
+                                                                  const StepWrites& steps,
+                                                                  std::int64_t replica_count);
 
 struct QueryCallCounts {
   std::int64_t begun_count = 0;

@@ -33,8 +33,11 @@ Status ingest_steps(const Connection& connection, DatasetModel& dataset, Dataset
                     const StepWrites& steps, WriteId write_id) {
   StepWrites uploads = steps;
   std::ranges::replace_if(uploads, [&](WriteId id) { return id != write_id; }, 0);
-  NEARCUT_ASSIGN_OR_RETURN(const auto session,
-                           upload_steps(connection, std::move(base), trim_absent_days(uploads)));
+  const std::int64_t replica_count =
+      dataset.replica_count == 0 && draw_one_in(8) ? 3 : dataset.replica_count;
+  NEARCUT_ASSIGN_OR_RETURN(
+      const auto session,
+      upload_steps(connection, std::move(base), trim_absent_days(uploads), replica_count));
   if (draw_one_in(4)) {
     sleep_for(draw_duration(0s, 3s));
   }
@@ -156,11 +159,21 @@ Status restore_version(const Connection& connection, DatasetModel& dataset, Writ
   });
 }
 
+Status change_replica_count(const Connection& connection, DatasetModel& dataset, WriteId) {
+  return set_replica_count(connection, dataset,
+                           dataset.replica_count == 0 ? draw_integer(2, 3) : dataset.replica_count);
+}
+
 constexpr WriteOperation<DatasetModel> kWrites[] = {
-    {"replace", 3, replace_dataset}, {"append", 5, append_steps},
-    {"update", 4, update_steps},     {"remove step", 2, remove_step},
-    {"tag", 2, tag_version},         {"read earlier version", 3, read_earlier_version},
-    {"delete", 1, delete_dataset},   {"restore", 1, restore_version}};
+    {"replace", 3, replace_dataset},
+    {"append", 5, append_steps},
+    {"update", 4, update_steps},
+    {"remove step", 2, remove_step},
+    {"tag", 2, tag_version},
+    {"read earlier version", 3, read_earlier_version},
+    {"delete", 1, delete_dataset},
+    {"restore", 1, restore_version},
+    {"set replicas", 3, change_replica_count}};
 
 }  // namespace
 
@@ -168,6 +181,14 @@ Status replace_dataset(const Connection& connection, DatasetModel& dataset, Writ
   StepWrites steps(draw_integer(0, 6));
   steps.insert(steps.end(), draw_integer(1, 5), write_id);
   return ingest_steps(connection, dataset, draw_empty_dataset(dataset.name), steps, write_id);
+}
+
+Status set_replica_count(const Connection& connection, const DatasetModel& dataset,
+                         std::int64_t replica_count) {
+  record_log_line(fmt::format("giving '{}' {} replicas", dataset.name, replica_count));
+  return write_json(connection, Role::ingest, "PUT", "/v1/datasets/" + dataset.name + "/replicas",
+                    {{"replica_count", replica_count}})
+      .map([](const Json&) {});
 }
 
 std::span<const WriteOperation<DatasetModel>> list_dataset_writes() { return kWrites; }

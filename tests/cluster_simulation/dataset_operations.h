@@ -11,6 +11,8 @@ namespace nearcut::cluster_simulation {
 
 struct DatasetModel {
   std::string name;
+  /// The count that all ingests request, or 0 if random writes change it.
+  std::int64_t replica_count = 0;
   RegisterModel<StepWrites> latest;
   /// The contents of each version that a read has returned.
   std::map<std::int64_t, StepWrites> versions;
@@ -23,6 +25,9 @@ struct DatasetModel {
 /// Creates the dataset if it does not exist.
 [[nodiscard]] Status replace_dataset(const Connection& connection, DatasetModel& dataset,
                                      WriteId write_id);
+
+[[nodiscard]] Status set_replica_count(const Connection& connection, const DatasetModel& dataset,
+                                       std::int64_t replica_count);
 
 /// Queries the latest version, and reports a violation unless the model permits the outcome.
 [[nodiscard]] Result<DatasetContents> read_dataset(const Connection& connection,

@@ -29,6 +29,12 @@ void remove_paths_on_disk(std::set<std::string>& paths, const Inode& root) {
 
 }  // namespace
 
+void erase_disk(FileSystem& disk) {
+  for (const auto& [name, directory] : disk.root->contents.entries) {
+    directory->contents = directory->durable_contents = {};
+  }
+}
+
 void DiskDamage::empty_disk() {
   Machine& machine = *draw_element(cluster_.storage_nodes);
   FileSystem& disk = *draw_element(machine.disks);
@@ -36,9 +42,7 @@ void DiskDamage::empty_disk() {
     return;
   }
   count_event("fault: disk emptied", disk.name);
-  for (const auto& [name, directory] : disk.root->contents.entries) {
-    directory->contents = directory->durable_contents = {};
-  }
+  erase_disk(disk);
   if (draw_one_in(4)) {
     machine.stop_service();
     machine.start_service();

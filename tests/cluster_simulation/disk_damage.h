@@ -7,6 +7,9 @@
 
 namespace nearcut::cluster_simulation {
 
+/// Removes everything in the data directory of `disk`.
+void erase_disk(FileSystem& disk);
+
 /// The faults that destroy files on a random disk of a storage node. The first one of a seed is
 /// unconditional, because every acknowledged file must have two copies. A later one is skipped if
 /// it would destroy the last intact copy of a shard or a blob.

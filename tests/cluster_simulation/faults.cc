@@ -14,7 +14,7 @@
 namespace nearcut::cluster_simulation {
 namespace {
 
-constexpr int kHostCount = 20;
+constexpr int kHostCount = 32;
 constexpr std::size_t kMaxStorageNodeCount = 5;
 
 /// Blocks network links during its lifetime.
@@ -264,6 +264,40 @@ void fork_catalog(const FaultContext& context) {
   }
   if (!draw_one_in(3)) {
     drain_node(context, draw_element(current_nodes)->name);
+  }
+}
+
+void fail_machines(const std::vector<Machine*>& machines, bool is_destructive,
+                   const std::function<void()>& wait_during_fault) {
+  const std::string_view kind =
+      is_destructive ? "destruction" : draw_choice({"kill", "pause", "isolation", "power loss"});
+  const bool is_silent =
+      kind == "isolation" || kind == "power loss" || (is_destructive && draw_one_in(2));
+  BlockedLinks links;
+  std::vector<std::function<void()>> reversals;
+  for (Machine* machine : machines) {
+    count_event(fmt::format("burst: {}", kind), machine->name);
+    if (is_silent) {
+      links.isolate_host(machine->host);
+    }
+    if (kind == "pause") {
+      pause_process(*machine->process);
+      reversals.emplace_back([process = machine->process] { resume_process(*process); });
+    } else if (kind != "isolation") {
+      machine->stop_service();
+      reversals.emplace_back([machine] { machine->start_service(); });
+    }
+    for (FileSystem* disk : machine->disks) {
+      if (kind == "power loss") {
+        drop_unsynced_writes(*disk->root);
+      } else if (is_destructive && machine->name.starts_with("storage")) {
+        erase_disk(*disk);
+      }
+    }
+  }
+  wait_during_fault();
+  for (const auto& reverse : reversals) {
+    reverse();
   }
 }
 

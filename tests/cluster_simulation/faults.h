@@ -32,6 +32,11 @@ struct FaultKind {
 /// catalog and continue it while the other nodes refuse it. Then often changes the witnesses.
 void fork_catalog(const FaultContext& context);
 
+/// Kills, pauses or isolates all `machines` at once, or with `is_destructive` stops them and
+/// empties the disks of the storage nodes. They return after `wait_during_fault`.
+void fail_machines(const std::vector<Machine*>& machines, bool is_destructive,
+                   const std::function<void()>& wait_during_fault);
+
 /// Sends one in `period` HTTP write requests, to nodes and to etcd, again after a random delay.
 void start_repeating_requests(std::int64_t period);
 

@@ -22,7 +22,7 @@ struct Options {
   std::uint64_t first_seed = 0;
   std::uint64_t seed_count = 1;
   bool is_verbose = false;
-  bool should_fork_catalog = false;
+  ScenarioKind kind = ScenarioKind::mixed;
   std::string_view mutation;
 };
 
@@ -34,7 +34,9 @@ std::optional<Options> parse_options(std::span<char*> arguments) {
     if (argument == "--verbose") {
       options.is_verbose = true;
     } else if (argument == "--fork-catalog") {
-      options.should_fork_catalog = true;
+      options.kind = ScenarioKind::forked_catalog;
+    } else if (argument == "--bursts") {
+      options.kind = ScenarioKind::bursts;
     } else if (std::ranges::count(kMutationNames, argument) > 0) {
       options.mutation = argument;
     } else {
@@ -53,7 +55,7 @@ bool check_seed(std::uint64_t seed, const Options& options) {
   const pid_t child = fork();
   if (child == 0) {
     setrlimit(RLIMIT_CPU, &kCpuSecondsLimit);
-    run_seed(seed, options.is_verbose, options.should_fork_catalog);
+    run_seed(seed, options.is_verbose, options.kind);
   }
   int status = -1;
   waitpid(child, &status, 0);
@@ -67,10 +69,10 @@ bool check_seed(std::uint64_t seed, const Options& options) {
 int run_seeds(std::span<char*> arguments) {
   const std::optional<Options> options = parse_options(arguments);
   if (!options) {
-    fmt::print(
-        stderr,
-        "usage: simulate_cluster FIRST_SEED [SEED_COUNT] [--verbose] [--fork-catalog] [{}]\n",
-        fmt::join(kMutationNames, "|"));
+    fmt::print(stderr,
+               "usage: simulate_cluster FIRST_SEED [SEED_COUNT] [--verbose] "
+               "[--fork-catalog|--bursts] [{}]\n",
+               fmt::join(kMutationNames, "|"));
     return 2;
   }
   std::setvbuf(stdout, nullptr, _IONBF, 0);

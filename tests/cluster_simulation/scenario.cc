@@ -1,7 +1,9 @@
 #include "cluster_simulation/scenario.h"
 
+#include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cluster_simulation/bursts.h"
 #include "cluster_simulation/faults.h"
 #include "cluster_simulation/os/network.h"
 #include "cluster_simulation/os/random.h"
@@ -21,6 +23,32 @@ constexpr int kMaxContendedSlotCount = 2;
 
 class Scenario {
  public:
+  Scenario(Topology topology, std::int64_t replica_count)
+      : cluster_(topology), workload_(cluster_, fault_check_, replica_count) {}
+
+  /// No operation may fail, and no acknowledged write be lost, during any burst.
+  [[noreturn]] void run_bursts(std::int64_t replica_count) {
+    wait_for_recovery();
+    Bursts bursts(cluster_, replica_count);
+    wait_for_recovery();
+    workload_.start_clients();
+    for (const Time end_time = get_time() + kFaultPhaseDuration; get_time() < end_time;) {
+      sleep_for(draw_duration(0s, 5s));
+      bursts.wait_for_reported_tolerance();
+      fault_check_.begin_fault();
+      bursts.inject_burst([this] {
+        sleep_for(draw_fault_duration());
+        workload_.require_readable_datasets("unavailable during a burst");
+      });
+      wait_for_recovery();
+      fault_check_.end_fault();
+      bursts.reset_datasets();
+    }
+    workload_.stop_clients();
+    workload_.require_readable_datasets("lost write");
+    report_success();
+  }
+
   [[noreturn]] void run_phases(bool should_fork_catalog) {
     wait_for_recovery();
     workload_.start_clients();
@@ -144,12 +172,27 @@ class Scenario {
     }
   }
 
-  /// A cluster that reports itself as healthy must survive the loss of any storage node.
+  /// A cluster that reports itself as healthy must survive the loss of any storage node, and its
+  /// datasets with three replicas that of two.
   void check_redundancy() {
-    Machine& machine = *draw_element(cluster_.storage_nodes);
-    record_log_line("removing " + machine.name);
-    machine.stop_service();
+    const Result<Json> replication =
+        cluster_.connect_client().request_json("GET", "/v1/replication");
+    std::vector<Machine*> machines = cluster_.storage_nodes;
+    const auto remove_machine = [&] {
+      Machine* machine = draw_element(machines);
+      std::erase(machines, machine);
+      record_log_line("removing " + machine->name);
+      machine->stop_service();
+    };
+    remove_machine();
     workload_.require_readable_datasets("falsely healthy");
+    if (replication && replication->at("pools").back().at("tolerated_failure_count") == 2) {
+      count_event("second removal");
+      remove_machine();
+      workload_.require_readable_datasets(
+          "falsely healthy",
+          replication->at("pools").back().at("dataset_names").get<std::set<std::string>>());
+    }
   }
 
   const std::vector<FaultKind> fault_kinds_ = draw_fault_kinds();
@@ -157,12 +200,22 @@ class Scenario {
   DiskDamage damage_{cluster_};
   CatalogRollback rollback_{cluster_};
   FaultToleranceCheck fault_check_{cluster_};
-  Workload workload_{cluster_, fault_check_};
+  Workload workload_;
 };
+
+[[noreturn]] void run_scenario(ScenarioKind kind) {
+  if (kind == ScenarioKind::bursts) {
+    const Topology topology = draw_burst_topology();
+    const std::int64_t replica_count = topology.rack_count == 2 ? draw_integer(2, 3) : 3;
+    Scenario(topology, replica_count).run_bursts(replica_count);
+  }
+  Scenario({.storage_count = static_cast<int>(draw_integer(3, 4))}, /*replica_count=*/0)
+      .run_phases(kind == ScenarioKind::forked_catalog);
+}
 
 }  // namespace
 
-void run_seed(std::uint64_t seed, bool is_verbose, bool should_fork_catalog) {
+void run_seed(std::uint64_t seed, bool is_verbose, ScenarioKind kind) {
   random_state = mix_bits(0, seed);
   begin_report(seed, is_verbose);
   wrapper_options.are_all_queries_large = draw_one_in(2);
@@ -171,7 +224,7 @@ void run_seed(std::uint64_t seed, bool is_verbose, bool should_fork_catalog) {
   mount_file_system("");
   run_scheduler(
       {.switch_period = draw_choice({0, 4, 50}), .stall_period = draw_choice({0, 2000, 20'000})},
-      [=] { Scenario().run_phases(should_fork_catalog); });
+      [=] { run_scenario(kind); });
   std::abort();
 }
 

@@ -32,6 +32,8 @@ auto run_operation(const std::string& name, const auto& function) {
   return result;
 }
 
+}  // namespace
+
 void require_success(std::string_view kind, const std::string& name,
                      const std::function<Status()>& function) {
   Status status;
@@ -42,8 +44,6 @@ void require_success(std::string_view kind, const std::string& name,
     sleep_for(1s);
   }
 }
-
-}  // namespace
 
 void Workload::start_clients() {
   for (DatasetModel& dataset : datasets_) {
@@ -69,10 +69,12 @@ void Workload::stop_clients() {
   }
 }
 
-void Workload::require_readable_datasets(std::string_view kind) {
+void Workload::require_readable_datasets(std::string_view kind,
+                                         const std::optional<std::set<std::string>>& names) {
   const Connection connection = cluster_.connect_client();
   for (DatasetModel& dataset : datasets_) {
-    if (dataset.latest.get_acknowledged_index() == 0 && dataset.versions.empty()) {
+    if ((dataset.latest.get_acknowledged_index() == 0 && dataset.versions.empty()) ||
+        (names && !names->contains(dataset.name))) {
       continue;
     }
     require_success(kind, "required query", [&]() -> Status {

@@ -13,6 +13,7 @@ from harness.testing.marks import requires_cluster_simulation
 
 SIMULATION_BINARY = NEARCUT_BINARY.with_name("simulate_cluster")
 SEED_COUNT = 200
+BURST_SEED_COUNT = 40
 MAX_MUTATION_SEED_COUNT = 2000
 
 pytestmark = requires_cluster_simulation
@@ -46,8 +47,22 @@ def test_seeds_exercise_the_operations_and_faults(reports):
 
     assert {f"{name}: ok" for name in operations} <= event_counts.keys()
     assert {f"fault: {name}" for name in faults} <= event_counts.keys()
+    assert {"set replicas: ok", "second removal"} <= event_counts.keys()
     assert {"queued query", "resumed query", "catalog restore"} <= event_counts.keys()
     assert {"partitioned query", "reconnected partitioned query"} <= event_counts.keys()
+
+
+def test_bursts_of_failures_fail_no_operation_and_lose_no_write():
+    with ThreadPoolExecutor(max(os.cpu_count() // 8, 1)) as executor:
+        runs = executor.map(lambda seed: run_seeds(seed, "--bursts"), range(BURST_SEED_COUNT))
+        reports = [report for (report,) in runs]
+    events = ["two nodes", "rack and node", "one of two racks", "destruction", "new node"]
+    events += ["change of the replica count"]
+
+    assert {report["seed"]: report["message"] for report in reports if "violation" in report} == {}
+    assert {f"burst: {name}" for name in events} <= {
+        name for report in reports for name in report["event_counts"]
+    }
 
 
 def test_followers_lose_their_relays_and_follow_them_again():

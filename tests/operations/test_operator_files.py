@@ -29,6 +29,32 @@ def initialize_deployment(directory, inventory_path=INVENTORY_PATH):
     return Cluster(directory, [], {}).run("cluster", "init", inventory_path, "--dir", directory)
 
 
+@pytest.mark.parametrize(
+    ("metadata_racks", "compute_racks", "expected_warnings"),
+    [
+        ("aabbc", "ac", []),
+        ("aab", "ab", ["rack 'a' has 2 of the 3 etcd members", "'a' and 'b' have all witnesses"]),
+        ("abc", "cc", ["rack 'c' has all compute nodes"]),
+    ],
+)
+def test_init_says_how_two_racks_survive_the_loss_of_one(
+    tmp_path, metadata_racks, compute_racks, expected_warnings
+):
+    racks_by_role = {"storage": "abab", "metadata": metadata_racks, "compute": compute_racks}
+    nodes = [(role, rack) for role, racks in racks_by_role.items() for rack in racks]
+    (tmp_path / "inventory.toml").write_text(
+        "".join(
+            f'[[nodes]]\nid="n{index}"\nrole="{role}"\nrack="{rack}"\naddress="192.0.2.{index}"\n'
+            for index, (role, rack) in enumerate(nodes, start=1)
+        )
+    )
+
+    stderr = initialize_deployment(tmp_path / "files", tmp_path / "inventory.toml").stderr
+
+    assert stderr.count("warning: ") == len(expected_warnings)
+    assert all(warning in stderr for warning in expected_warnings)
+
+
 def test_missing_authority_certificate_does_not_replace_its_key(tmp_path):
     initialize_deployment(tmp_path)
     expected = (tmp_path / "credentials/ca.key").read_bytes()

@@ -77,7 +77,8 @@ class ChangeClient:
     def _replace_dataset(self):
         index, self._file_count = self._file_count, self._file_count + 1
         path = self._sources.appended_paths[index]
-        return "dataset", index, self._run_command("ingest", "replaced", path, "--replace")
+        options = ["--replace", *self._sources.ingest_options]
+        return "dataset", index, self._run_command("ingest", "replaced", path, *options)
 
     def _delete_dataset(self):
         return "dataset", ABSENT, self._run_command("dataset", "delete", "replaced", "--purge")

@@ -129,6 +129,7 @@ class Sources:
             f"-DVALUE={PLACEHOLDER_VALUE}",
         ).read_bytes()
         self._answers = {}
+        self.ingest_options = []
         with start_cluster() as cluster:
             self.ingest_datasets(cluster)
             for name, (dataset, _, _) in SCANS.items():
@@ -140,7 +141,7 @@ class Sources:
 
     def ingest_dataset(self, cluster, dataset, name):
         options = ["--variables", "sst,quality_level", "--segment-shape", SEGMENT_SHAPES[dataset]]
-        cluster.run("ingest", name, *self._paths[dataset], *options)
+        cluster.run("ingest", name, *self._paths[dataset], *options, *self.ingest_options)
 
     def ingest_datasets(self, cluster):
         for dataset in SEGMENT_SHAPES:
@@ -336,14 +337,14 @@ class Workload:
 
 
 @contextlib.contextmanager
-def start_workload(sources, settings=None, **cluster_options):
+def start_workload(sources, settings=None, storage_count=4, **cluster_options):
     """Starts a cluster with slow disks, if possible in its own network namespace."""
     settings = {"disk_read_bytes_per_second": DISK_BYTES_PER_SECOND, **(settings or {})}
     settings |= {"worker_threads": 1, "garbage_collection_interval_seconds": 1}
     with (
         enter_network_namespace() if can_create_namespaces() else contextlib.nullcontext(),
         start_cluster(
-            4, GATEWAY_COUNT, MEMORY_BUDGET_BYTES, settings, **cluster_options
+            storage_count, GATEWAY_COUNT, MEMORY_BUDGET_BYTES, settings, **cluster_options
         ) as cluster,
     ):
         sources.ingest_datasets(cluster)

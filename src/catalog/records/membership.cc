@@ -32,6 +32,7 @@ Result<Member> parse_member(const KeyValue& entry) {
   member.incarnation = reader.get_required<std::string>("incarnation");
   member.memory_bytes = reader.get_required<std::int64_t>("memory_bytes");
   member.worker_threads = reader.get_required<std::int64_t>("worker_threads");
+  member.capacity_bytes = reader.get_optional<std::int64_t>("capacity_bytes").value_or(0);
   member.revision = entry.mod_revision;
   return member;
 }
@@ -84,7 +85,8 @@ Json convert_to_json(const NodeRecord& record) {
           {"disk_id", record.disk_id},
           {"incarnation", record.incarnation},
           {"memory_bytes", record.memory_bytes},
-          {"worker_threads", record.worker_threads}};
+          {"worker_threads", record.worker_threads},
+          {"capacity_bytes", record.capacity_bytes}};
 }
 
 std::string serialize_node_record(const NodeRecord& record) {

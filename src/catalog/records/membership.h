@@ -36,6 +36,8 @@ struct NodeRecord {
   std::string incarnation;
   std::uint64_t memory_bytes = 0;
   std::int64_t worker_threads = 0;
+  /// That of all disks when the process started. 0 in the records of release 0.2.0.
+  std::uint64_t capacity_bytes = 0;
 };
 
 struct Member : NodeRecord {

@@ -47,12 +47,20 @@ Result<PlacementGroup> decode_group(const PlacementRecord& record,
     }
     node_ids.push_back(record.node_ids(static_cast<int>(index)));
   }
-  if (node_ids.size() < kReplicaCount) {
-    return make_error(ErrorCode::data_loss, "placement group has node_count={}", node_ids.size());
+  const std::size_t replica_count =
+      encoded.has_replica_count() ? encoded.replica_count() : kDefaultReplicaCount;
+  if (replica_count < kDefaultReplicaCount || node_ids.size() < replica_count) {
+    return make_error(ErrorCode::data_loss, "placement group has node_count={}, replica_count={}",
+                      node_ids.size(), replica_count);
   }
-  return PlacementGroup{{node_ids[0], node_ids[1]},
-                        {node_ids.begin() + kReplicaCount, node_ids.end()},
-                        encoded.epoch()};
+  const auto former_begin = node_ids.begin() + static_cast<std::ptrdiff_t>(replica_count);
+  PlacementGroup group{.replicas = {node_ids.begin(), former_begin},
+                       .former_replicas = {former_begin, node_ids.end()},
+                       .epoch = encoded.epoch()};
+  group.complete_count = std::min<std::size_t>(
+      encoded.has_complete_count() ? encoded.complete_count() : kDefaultReplicaCount,
+      group.former_replicas.size());
+  return group;
 }
 
 }  // namespace
@@ -67,7 +75,7 @@ bool PlacementGroup::has_holder(std::string_view node_id) const {
 
 bool PlacementGroup::is_new_holder(std::string_view node_id) const {
   return is_moving() &&
-         std::ranges::count(former_replicas | std::views::take(kReplicaCount), node_id) == 0;
+         std::ranges::count(former_replicas | std::views::take(complete_count), node_id) == 0;
 }
 
 std::vector<std::string> PlacementGroup::get_holders() const {
@@ -81,15 +89,55 @@ std::vector<std::string> PlacementGroup::get_holders() const {
   return holders;
 }
 
+void PlacementGroup::begin_move() {
+  if (!is_moving()) {
+    complete_count = replicas.size();
+  }
+  for (const std::string& id : replicas) {
+    if (std::ranges::count(former_replicas, id) == 0) {
+      former_replicas.push_back(id);
+    }
+  }
+}
+
+void PlacementGroup::finish_move() {
+  former_replicas.clear();
+  complete_count = 0;
+}
+
+std::size_t PlacementMap::get_pool_size() const {
+  return three_replica_datasets.empty() ? groups.size() : groups.size() / 2;
+}
+
+IndexRange PlacementMap::get_pool_groups(std::size_t replica_count) const {
+  const auto size = static_cast<std::int64_t>(get_pool_size());
+  return replica_count == kDefaultReplicaCount ? IndexRange{0, size} : IndexRange{size, 2 * size};
+}
+
+std::size_t PlacementMap::get_replica_count(std::string_view dataset_name) const {
+  return three_replica_datasets.contains(dataset_name) ? kMaxReplicaCount : kDefaultReplicaCount;
+}
+
+std::size_t PlacementMap::get_max_replica_count() const {
+  return three_replica_datasets.empty() ? kDefaultReplicaCount : kMaxReplicaCount;
+}
+
+bool PlacementMap::lacks_replica(std::size_t group_index) const {
+  return group_index >= get_pool_size() && groups[group_index].replicas.size() < kMaxReplicaCount;
+}
+
 std::size_t PlacementMap::get_group_index(const Dataset& dataset,
                                           const SegmentPosition& position) const {
   const std::int64_t tile_index =
       get_segment_id(dataset, {0, position.level, position.lat, position.lon});
-  return RunDistribution(dataset, std::ssize(groups)).get_group_index(position.time, tile_index);
+  const IndexRange pool = get_pool_groups(get_replica_count(dataset.name));
+  return pool.begin +
+         RunDistribution(dataset, pool.size()).get_group_index(position.time, tile_index);
 }
 
 std::size_t PlacementMap::get_group_index(std::string_view blob_id) const {
-  return compute_crc32c(as_byte_span(blob_id)) % groups.size();
+  return get_pool_groups(get_max_replica_count()).begin +
+         compute_crc32c(as_byte_span(blob_id)) % get_pool_size();
 }
 
 std::vector<std::string> PlacementMap::get_segment_holders(const Dataset& dataset,
@@ -106,8 +154,10 @@ std::vector<std::string> PlacementMap::get_complete_holders(const Dataset& datas
   });
   if (holders.empty()) {
     holders = group.get_holders();
-  } else if (holders.size() == kReplicaCount) {
-    std::swap(holders.front(), holders[choose_replica_index(position)]);
+  } else {
+    const auto first_index =
+        static_cast<std::ptrdiff_t>(choose_replica_index(position, holders.size()));
+    std::ranges::rotate(holders, holders.begin() + first_index);
   }
   return holders;
 }
@@ -125,14 +175,18 @@ std::vector<std::size_t> PlacementMap::list_node_groups(std::string_view node_id
 Status PlacementMap::visit_group_segments(
     std::size_t group_index, const Dataset& dataset, const TimeExtent& extent,
     const std::function<Status(const SegmentPosition&)>& visitor) const {
-  const std::int64_t group_count = std::ssize(groups);
+  const IndexRange pool = get_pool_groups(get_replica_count(dataset.name));
+  const auto index = static_cast<std::int64_t>(group_index);
+  if (!pool.contains(index)) {
+    return {};
+  }
+  const std::int64_t group_count = pool.size();
   const std::int64_t tile_count = get_tile_count(dataset);
   const RunDistribution distribution(dataset, group_count);
   const IndexRange times = get_segment_times(dataset, extent);
   for (std::int64_t segment_time = times.begin; segment_time < times.end; ++segment_time) {
-    const std::int64_t first_tile = wrap_index(
-        static_cast<std::int64_t>(group_index) - distribution.get_group_index(segment_time, 0),
-        group_count);
+    const std::int64_t first_tile =
+        wrap_index(index - pool.begin - distribution.get_group_index(segment_time, 0), group_count);
     for (std::int64_t tile = first_tile; tile < tile_count; tile += group_count) {
       NEARCUT_RETURN_IF_ERROR(
           visitor(get_segment_position(dataset, segment_time * tile_count + tile)));
@@ -156,7 +210,7 @@ Status PlacementMap::visit_group_shards(
 }
 
 std::string compute_replica_digest(const PlacementMap& map) {
-  PlacementMap replicas;
+  PlacementMap replicas{.three_replica_datasets = map.three_replica_datasets};
   for (const PlacementGroup& group : map.groups) {
     replicas.groups.push_back({group.replicas});
   }
@@ -184,8 +238,16 @@ std::string serialize_placement_map(const PlacementMap& map) {
     record.add_node_ids(std::string(id));
   }
   for (const PlacementGroup& group : map.groups) {
-    PlacementRecord::Group& encoded = *record.add_groups();
+    PlacementRecord::Group& encoded = std::cmp_less(record.groups_size(), map.get_pool_size())
+                                          ? *record.add_groups()
+                                          : *record.add_three_replica_groups();
     encoded.set_epoch(group.epoch);
+    if (group.replicas.size() != kDefaultReplicaCount) {
+      encoded.set_replica_count(group.replicas.size());
+    }
+    if (group.is_moving() && group.complete_count != kDefaultReplicaCount) {
+      encoded.set_complete_count(group.complete_count);
+    }
     const auto add_node = [&](const std::string& id) {
       encoded.add_node_indices(node_indices[id]);
     };
@@ -199,20 +261,29 @@ std::string serialize_placement_map(const PlacementMap& map) {
   }
   record.mutable_draining_node_ids()->Add(map.draining_nodes.begin(), map.draining_nodes.end());
   record.mutable_full_node_ids()->Add(map.full_nodes.begin(), map.full_nodes.end());
+  record.mutable_three_replica_datasets()->Add(map.three_replica_datasets.begin(),
+                                               map.three_replica_datasets.end());
+  record.set_replica_count_epoch(map.replica_count_epoch);
   return record.SerializeAsString();
 }
 
 Result<PlacementMap> parse_placement_map(std::string_view bytes) {
   PlacementRecord record;
   if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      record.groups().empty()) {
+      record.groups().empty() ||
+      record.three_replica_groups_size() !=
+          (record.three_replica_datasets().empty() ? 0 : record.groups_size())) {
     return make_error(ErrorCode::data_loss, "malformed placement map of {} bytes", bytes.size());
   }
-  PlacementMap map{.epoch = record.epoch()};
-  map.groups.reserve(record.groups_size());
-  for (const PlacementRecord::Group& encoded : record.groups()) {
-    NEARCUT_ASSIGN_OR_RETURN(map.groups.emplace_back(), decode_group(record, encoded));
+  PlacementMap map{.epoch = record.epoch(), .replica_count_epoch = record.replica_count_epoch()};
+  map.groups.reserve(record.groups_size() + record.three_replica_groups_size());
+  for (const auto* pool : {&record.groups(), &record.three_replica_groups()}) {
+    for (const PlacementRecord::Group& encoded : *pool) {
+      NEARCUT_ASSIGN_OR_RETURN(map.groups.emplace_back(), decode_group(record, encoded));
+    }
   }
+  map.three_replica_datasets.insert(record.three_replica_datasets().begin(),
+                                    record.three_replica_datasets().end());
   for (const PlacementRecord::Exclusion& exclusion : record.exclusions()) {
     map.excluded_nodes[exclusion.node_id()] = exclusion.epoch();
   }

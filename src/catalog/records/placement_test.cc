@@ -4,37 +4,13 @@
 #include <algorithm>
 #include <numeric>
 
-#include "catalog/records/placement_balancer.h"
-#include "catalog/records/placement_transactions.h"
+#include "catalog/records/placement_test_support.h"
 #include "catalog/records/test_support.h"
 
 namespace nearcut {
 namespace {
 
 using ::testing::HasSubstr;
-
-std::vector<StorageNode> make_nodes(int node_count, int rack_count = 0) {
-  std::vector<StorageNode> nodes;
-  for (int index = 0; index < node_count; ++index) {
-    nodes.push_back({fmt::format("node-{}", index),
-                     rack_count == 0 ? "" : fmt::format("rack-{}", index % rack_count)});
-  }
-  return nodes;
-}
-
-PlacementMap balance_map(PlacementMap map, const std::vector<StorageNode>& nodes) {
-  EXPECT_TRUE(balance_placement(map, nodes, map.epoch + 1));
-  return map;
-}
-
-/// Returns the smallest and the largest number of groups on a replica node.
-std::pair<int, int> get_load_range(const PlacementMap& map) {
-  std::vector<int> loads;
-  for (const NodeId& id : list_replica_nodes(map)) {
-    loads.push_back(static_cast<int>(map.list_node_groups(id).size()));
-  }
-  return {std::ranges::min(loads), std::ranges::max(loads)};
-}
 
 int count_new_replicas(const PlacementMap& before, const PlacementMap& after) {
   int count = 0;
@@ -47,7 +23,7 @@ int count_new_replicas(const PlacementMap& before, const PlacementMap& after) {
 }
 
 TEST(PlacementTest, GivesEachNodeTwentyGroupsAndManyPartners) {
-  for (const int node_count : {2, 3, 4, 7, 400}) {
+  for (const int node_count : {2, 3, 4, 7, 400, 1000}) {
     const PlacementMap map = balance_map({}, make_nodes(node_count));
 
     EXPECT_EQ(get_load_range(map), std::pair(20, 20)) << node_count;
@@ -66,7 +42,7 @@ TEST(PlacementTest, GivesEachNodeTwentyGroupsAndManyPartners) {
 }
 
 TEST(PlacementTest, PutsReplicasInDifferentRacks) {
-  for (const auto& [node_count, rack_count] : {std::pair{4, 2}, {9, 3}, {40, 5}}) {
+  for (const auto& [node_count, rack_count] : {std::pair{4, 2}, {9, 3}, {40, 5}, {400, 20}}) {
     const auto nodes = make_nodes(node_count, rack_count);
     const auto get_rack = [&](const NodeId& id) {
       return std::ranges::find(nodes, id, &StorageNode::id)->rack;
@@ -95,7 +71,7 @@ TEST(PlacementTest, SpreadsALostNodeWidelyAndReturnsItsGroups) {
   const PlacementMap original = balance_map({}, nodes);
   PlacementMap map = original;
 
-  ASSERT_TRUE(exclude_nodes(map, {"node-3"}));
+  ASSERT_TRUE(exclude_nodes(map, {"node-3"}, /*members=*/{}));
   map = balance_map(map, nodes);
   EXPECT_EQ(count_new_replicas(original, map), 20);
   EXPECT_EQ(get_load_range(map), std::pair(20, 21));
@@ -107,8 +83,64 @@ TEST(PlacementTest, SpreadsALostNodeWidelyAndReturnsItsGroups) {
 TEST(PlacementTest, RefusesToExcludeHalfOfTheNodes) {
   PlacementMap map = balance_map({}, make_nodes(4));
 
-  EXPECT_FALSE(exclude_nodes(map, {"node-0", "node-1"}));
+  EXPECT_FALSE(exclude_nodes(map, {"node-0", "node-1"}, /*members=*/{}));
   EXPECT_TRUE(map.excluded_nodes.empty());
+}
+
+TEST(PlacementTest, ExcludesHalfOfTheNodesOnlyIfTheyAreARackAndAMinority) {
+  const auto can_exclude = [](int node_count, int rack_count, const std::set<NodeId>& ids) {
+    const auto nodes = make_nodes(node_count, rack_count);
+    PlacementMap map = balance_map({}, nodes);
+    return exclude_nodes(map, ids, make_members(nodes)).has_value();
+  };
+
+  EXPECT_TRUE(can_exclude(4, 2, {"node-0", "node-2"}));
+  EXPECT_TRUE(can_exclude(6, 3, {"node-0", "node-3", "node-1"}));
+  EXPECT_FALSE(can_exclude(4, 2, {"node-0", "node-1"}));
+  EXPECT_FALSE(can_exclude(4, 1, {"node-0", "node-1"}));
+  EXPECT_FALSE(can_exclude(3, 2, {"node-0", "node-2"}));
+}
+
+/// Returns the fraction of all capacity that is used when the first node is full.
+double get_usable_fraction(const PlacementMap& map, const std::vector<StorageNode>& nodes) {
+  double max_usage = 0;
+  double capacity_bytes = 0;
+  for (const StorageNode& node : nodes) {
+    const auto bytes = static_cast<double>(node.capacity_bytes);
+    max_usage =
+        std::max(max_usage, static_cast<double>(map.list_node_groups(node.id).size()) / bytes);
+    capacity_bytes += bytes;
+  }
+  return static_cast<double>(2 * map.groups.size()) / capacity_bytes / max_usage;
+}
+
+TEST(PlacementTest, GivesSharesInProportionToCapacity) {
+  for (const auto& [node_count, rack_count, period] :
+       {std::tuple{8, 0, 2}, {9, 0, 3}, {40, 5, 7}, {1000, 25, 2}}) {
+    auto nodes = make_nodes(node_count, rack_count);
+    const PlacementMap equal_map = balance_map({}, nodes);
+    for (int index = 0; index < node_count; ++index) {
+      nodes[index].capacity_bytes = (index % period == 0 ? 4 : 1) * kGibibyte;
+    }
+
+    for (const PlacementMap& map : {balance_map({}, nodes), balance_map(equal_map, nodes)}) {
+      EXPECT_GE(get_usable_fraction(map, nodes), 0.94) << node_count;
+      EXPECT_EQ(balance_map(map, nodes), map) << node_count;
+    }
+  }
+}
+
+TEST(PlacementTest, MovesNothingForNearlyEqualOrUnknownCapacities) {
+  auto nodes = make_nodes(11);
+  const PlacementMap map = balance_map(balance_map({}, make_nodes(9)), nodes);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].capacity_bytes = (1000 + 4 * index) * kGibibyte;
+  }
+  EXPECT_EQ(balance_map(map, nodes), map);
+
+  nodes[0].capacity_bytes *= 4;
+  nodes[1].capacity_bytes = 0;
+  EXPECT_EQ(balance_map(map, nodes), map);
 }
 
 TEST(PlacementTest, MovesOnlyTheShareOfAnAddedNode) {
@@ -139,7 +171,7 @@ TEST(PlacementTest, CompleteHoldersHadTheSegmentBeforeAllMoves) {
   const Dataset dataset = make_daily_dataset(2000);
   const PlacementMap original = balance_map({}, make_nodes(6));
   PlacementMap map = balance_map(original, make_nodes(9));
-  ASSERT_TRUE(exclude_nodes(map, {"node-3"}));
+  ASSERT_TRUE(exclude_nodes(map, {"node-3"}, /*members=*/{}));
   map = balance_map(map, make_nodes(11));
 
   for (std::int64_t id = 0; id < get_segment_count(dataset); ++id) {

@@ -43,6 +43,23 @@ Status balance_with_draining_nodes(PlacementMap& map, const std::vector<StorageN
   return status;
 }
 
+/// Returns whether `failed_ids` are fewer than half of `node_ids`, with or without one rack.
+bool is_minority(const std::set<NodeId>& node_ids, const std::vector<NodeId>& failed_ids,
+                 const std::vector<Member>& members) {
+  // The nodes that work less those that have failed.
+  const std::int64_t margin = std::ssize(node_ids) - 2 * std::ssize(failed_ids);
+  std::map<std::string_view, std::int64_t> rack_margins;
+  for (const Member& member : members) {
+    if (!member.rack.empty() && node_ids.contains(member.id)) {
+      rack_margins[member.rack] += std::ranges::binary_search(failed_ids, member.id) ? -1 : 1;
+    }
+  }
+  return margin > 0 || (node_ids.size() >= failed_ids.size() + kDefaultReplicaCount &&
+                        std::ranges::any_of(rack_margins, [&](const auto& entry) {
+                          return margin - entry.second > 0;
+                        }));
+}
+
 }  // namespace
 
 Result<Transaction> build_placement_transaction(const DataSnapshot& snapshot,
@@ -56,7 +73,7 @@ Result<Transaction> build_placement_transaction(const DataSnapshot& snapshot,
   std::vector<StorageNode> nodes;
   for (const Member& member : members) {
     if (member.role == NodeRole::storage) {
-      nodes.push_back({member.id, member.rack});
+      nodes.push_back({member.id, member.rack, member.capacity_bytes});
     }
   }
   const auto is_removed = [&nodes](const NodeId& id) {
@@ -65,7 +82,8 @@ Result<Transaction> build_placement_transaction(const DataSnapshot& snapshot,
   std::erase_if(map.draining_nodes, is_removed);
   std::erase_if(map.full_nodes, is_removed);
   std::erase_if(map.excluded_nodes, [&](const auto& entry) { return is_removed(entry.first); });
-  if (map.excluded_nodes != current.excluded_nodes) {
+  if (map.excluded_nodes != current.excluded_nodes ||
+      map.three_replica_datasets != current.three_replica_datasets) {
     map.epoch = current.epoch + 1;
   }
   Status status = balance_placement(map, nodes, current.epoch + 1);
@@ -113,17 +131,18 @@ std::vector<NodeId> list_live_storage_nodes(const Membership& membership) {
   return node_ids;
 }
 
-Status exclude_nodes(PlacementMap& map, const std::set<NodeId>& node_ids) {
+Status exclude_nodes(PlacementMap& map, const std::set<NodeId>& node_ids,
+                     const std::vector<Member>& members) {
   std::set<NodeId> replica_nodes = list_replica_nodes(map);
   for (const NodeId& id : map.draining_nodes) {
-    if (replica_nodes.size() == kReplicaCount && !map.excluded_nodes.contains(id) &&
+    if (replica_nodes.size() == kDefaultReplicaCount && !map.excluded_nodes.contains(id) &&
         holds_any_group(map, id)) {
       replica_nodes.insert(id);
     }
   }
   std::vector<NodeId> failed_nodes;
   std::ranges::set_intersection(node_ids, replica_nodes, std::back_inserter(failed_nodes));
-  if (2 * failed_nodes.size() >= replica_nodes.size()) {
+  if (!is_minority(replica_nodes, failed_nodes, members)) {
     return make_error(ErrorCode::unavailable,
                       "two replicas cannot be written: {} of {} storage nodes are unreachable ({})",
                       failed_nodes.size(), replica_nodes.size(), join_names(failed_nodes));

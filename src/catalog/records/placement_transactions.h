@@ -28,9 +28,11 @@ using PlacementEdit = std::function<Status(PlacementMap&)>;
 [[nodiscard]] std::vector<NodeId> list_live_storage_nodes(const Membership& membership);
 
 /// A PlacementEdit that moves all groups away from `node_ids`. Returns ErrorCode::unavailable, with
-/// no change, if they are half of the replica nodes or more: the fault is then probably the
-/// caller's or the network's, and the other nodes could not hold the data.
-[[nodiscard]] Status exclude_nodes(PlacementMap& map, const std::set<NodeId>& node_ids);
+/// no change, if they are half of the replica nodes or more, also without the nodes of any one
+/// rack: the fault is then probably the caller's or the network's, and the other nodes could not
+/// hold the data. `members` have the racks.
+[[nodiscard]] Status exclude_nodes(PlacementMap& map, const std::set<NodeId>& node_ids,
+                                   const std::vector<Member>& members);
 
 using ReplicaReports = std::map<NodeId, ReplicaReport>;
 

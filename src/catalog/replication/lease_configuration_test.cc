@@ -24,7 +24,7 @@ TEST(LeaseConfigurationTest, KeepsWitnessesWhenNodesAreAdded) {
 
   const auto next = select_lease_configuration(current, make_storage_members(400), {});
 
-  EXPECT_THAT(current.witness_ids(), SizeIs(kMaxWitnessCount));
+  EXPECT_THAT(current.witness_ids(), SizeIs(kWitnessCount));
   EXPECT_THAT(next.witness_ids(), ElementsAreArray(current.witness_ids()));
 }
 
@@ -56,6 +56,33 @@ TEST(LeaseConfigurationTest, GivesNeitherOfTwoRacksAMajority) {
   members[0].rack = members[1].rack = members[2].rack = "second";
 
   EXPECT_THAT(select_lease_configuration({}, members, {}).witness_ids(), SizeIs(4));
+}
+
+TEST(LeaseConfigurationTest, BreaksTheTieOfTwoRacksWithAComputeNodeInAThird) {
+  std::vector<Member> members = make_storage_members(8);
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    members[index].rack = std::to_string(index % 2);
+  }
+  members[6].role = members[7].role = NodeRole::compute;
+  EXPECT_THAT(select_lease_configuration({}, members, {}).witness_ids(), SizeIs(4));
+
+  members[7].rack = "third";
+  EXPECT_THAT(select_lease_configuration({}, members, {}).witness_ids(),
+              ::testing::AllOf(SizeIs(5), Contains("s7")));
+}
+
+TEST(LeaseConfigurationTest, SurvivesARackAndANodeWithThreeReplicas) {
+  for (const auto& [rack_count, expected_count] : {std::pair{1, 5}, {3, 9}, {4, 7}, {5, 5}}) {
+    std::vector<Member> members = make_storage_members(10);
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      members[index].rack = std::to_string(index % rack_count);
+    }
+
+    const auto selected = select_lease_configuration({}, members, {}, /*has_three_replicas=*/true);
+
+    EXPECT_THAT(selected.witness_ids(), SizeIs(expected_count)) << rack_count;
+    EXPECT_THAT(select_lease_configuration({}, members, {}).witness_ids(), SizeIs(5));
+  }
 }
 
 TEST(LeaseConfigurationTest, KeepsLiveDrainingNodeAsThirdWitness) {

@@ -9,7 +9,8 @@
 namespace nearcut {
 namespace {
 
-constexpr std::int64_t kMetadataCount = 3;
+constexpr std::int64_t kDefaultMetadataCount = 3;
+constexpr std::int64_t kMaxMetadataCount = 5;
 constexpr std::int64_t kDefaultStorageCount = 4;
 constexpr std::int64_t kDefaultComputeCount = 3;
 constexpr std::int64_t kMaxCountPerRole = 1000;
@@ -37,7 +38,8 @@ std::string choose_loopback_host(const Inventory& inventory) {
 }
 
 Status add_nodes(std::string_view role, std::optional<std::int64_t> requested_count,
-                 std::int64_t default_count, PortAllocator& ports, Inventory& inventory) {
+                 std::int64_t default_count, std::int64_t rack_count, PortAllocator& ports,
+                 Inventory& inventory) {
   const std::int64_t current_count =
       std::ranges::count(inventory.nodes, role, &InventoryNode::role);
   const std::int64_t count =
@@ -60,6 +62,7 @@ Status add_nodes(std::string_view role, std::optional<std::int64_t> requested_co
     }
     InventoryNode node{
         .id = id, .role = std::string(role), .data_directories = {"../../data/" + id}};
+    node.rack = rack_count > 0 ? fmt::format("rack-{}", index % rack_count) : "";
     node.transport_address.host = choose_loopback_host(inventory);
     if (node.is_metadata()) {
       node.http_address.host = node.transport_address.host;
@@ -68,6 +71,29 @@ Status add_nodes(std::string_view role, std::optional<std::int64_t> requested_co
     NEARCUT_ASSIGN_OR_RETURN(node.http_address.port, ports.allocate_port(inventory));
     inventory.nodes.push_back(std::move(node));
     --missing_count;
+  }
+  return {};
+}
+
+Status check_options(const LocalClusterOptions& options, const Inventory& inventory) {
+  if (options.rack_count.value_or(1) < 1) {
+    return make_error(ErrorCode::invalid_argument, "--racks is {}, expected at least 1",
+                      *options.rack_count);
+  }
+  const std::int64_t member_count =
+      std::ranges::count(inventory.nodes, kMetadataRole, &InventoryNode::role);
+  const std::int64_t count = options.metadata_count.value_or(member_count);
+  if (count == member_count && (member_count > 0 || !options.metadata_count)) {
+    return {};
+  }
+  if (member_count > 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--metadata {} differs from the {} etcd members that the cluster already has",
+                      count, member_count);
+  }
+  if (count != kDefaultMetadataCount && count != kMaxMetadataCount) {
+    return make_error(ErrorCode::invalid_argument, "--metadata is {}, expected {} or {}", count,
+                      kDefaultMetadataCount, kMaxMetadataCount);
   }
   return {};
 }
@@ -107,16 +133,19 @@ Result<std::uint16_t> PortAllocator::allocate_port(const Inventory& inventory) {
 
 Status extend_local_inventory(const LocalClusterOptions& options, PortAllocator& ports,
                               Inventory& inventory) {
+  NEARCUT_RETURN_IF_ERROR(check_options(options, inventory));
+  const std::int64_t rack_count = options.rack_count.value_or(0);
   inventory.settings.emplace("tls", "false");
   for (const auto& [key, value] : options.settings) {
     inventory.settings[key] = value;
   }
-  NEARCUT_RETURN_IF_ERROR(
-      add_nodes(kStorageRole, options.storage_count, kDefaultStorageCount, ports, inventory));
+  NEARCUT_RETURN_IF_ERROR(add_nodes(kStorageRole, options.storage_count, kDefaultStorageCount,
+                                    rack_count, ports, inventory));
   inventory.settings.emplace("worker_threads", std::to_string(choose_thread_count(inventory)));
-  NEARCUT_RETURN_IF_ERROR(
-      add_nodes(kComputeRole, options.compute_count, kDefaultComputeCount, ports, inventory));
-  return add_nodes(kMetadataRole, std::nullopt, kMetadataCount, ports, inventory);
+  NEARCUT_RETURN_IF_ERROR(add_nodes(kComputeRole, options.compute_count, kDefaultComputeCount,
+                                    rack_count, ports, inventory));
+  return add_nodes(kMetadataRole, options.metadata_count, kDefaultMetadataCount, rack_count, ports,
+                   inventory);
 }
 
 }  // namespace nearcut

@@ -13,6 +13,9 @@ struct LocalClusterOptions {
   /// An absent count keeps the cluster's, or is the default for a new cluster.
   std::optional<std::int64_t> storage_count;
   std::optional<std::int64_t> compute_count;
+  std::optional<std::int64_t> metadata_count;
+  /// If absent, new nodes have no rack.
+  std::optional<std::int64_t> rack_count;
   /// Added to the cluster's settings. A running node uses them from its next start.
   NodeSettings settings;
 };

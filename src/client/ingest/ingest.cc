@@ -182,7 +182,8 @@ class SourceIngest {
         .confirm_replacement = options_.confirm_replacement,
         .is_variable_kept = series_.is_variable_kept,
         .has_all_variables =
-            !is_change_ && options_.series_options.cf_options.variable_names.empty()};
+            !is_change_ && options_.series_options.cf_options.variable_names.empty(),
+        .replica_count = options_.replica_count};
     if (summary_.replaced_step_count > 0) {
       request.may_discard_data = true;
       request.confirm_replacement =

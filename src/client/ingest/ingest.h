@@ -39,6 +39,8 @@ struct IngestOptions {
   std::optional<BlockShape> segment_shape;
   /// The argument of choose_quality_variable().
   std::optional<std::string> quality_variable;
+  /// See BeginIngestRequest.
+  std::int64_t replica_count = 0;
   std::size_t memory_bytes = kGibibyte;
   /// The most threads that read at once. The default is one per processor.
   std::optional<std::int64_t> max_reader_count;

@@ -59,6 +59,7 @@ BeginIngestRequest encode_request(const IngestRequest& request) {
   encoded.set_removed_time_begin(request.removed_steps.begin);
   encoded.set_removed_time_end(request.removed_steps.end);
   encoded.set_has_all_variables(request.has_all_variables);
+  encoded.set_replica_count(request.replica_count);
   if (request.synthetic_seed) {
     encoded.set_synthetic_seed(*request.synthetic_seed);
   }
@@ -116,6 +117,8 @@ class HttpIngestSession final : public IngestSession {
 
   const Dataset& get_dataset() const override { return request_.dataset; }
 
+  std::int64_t get_replica_count() override { return uploader_.get_replica_count(); }
+
   Result<std::set<SegmentPosition>> list_durable_segments(IndexRange segment_times) override {
     const Dataset& dataset = request_.dataset;
     const IndexRange extent = dataset.extents.back().time;
@@ -162,7 +165,7 @@ class HttpIngestSession final : public IngestSession {
                                         encode_url_component(request_.dataset.name));
     NEARCUT_ASSIGN_OR_RETURN(const CommitProgress progress, await_job(url, on_progress));
     return IngestOutcome{progress.committed_version(),
-                         divide_rounding_up(progress.missing_replica_count(), kReplicaCount)};
+                         divide_rounding_up(progress.missing_replica_count(), get_replica_count())};
   }
 
  private:

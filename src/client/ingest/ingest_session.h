@@ -62,6 +62,7 @@ struct IngestRequest {
   std::vector<bool> is_variable_kept;
   /// See BeginIngestRequest.
   bool has_all_variables = false;
+  std::int64_t replica_count = 0;
 };
 
 struct IngestOutcome {
@@ -90,13 +91,15 @@ class IngestSession {
   /// see describe_shard().
   [[nodiscard]] virtual const Dataset& get_dataset() const = 0;
 
+  [[nodiscard]] virtual std::int64_t get_replica_count() = 0;
+
   /// Returns the segments with SegmentPosition::time in `segment_times` whose shards are all
   /// durable already, and need no upload. Sends nothing if this session began the attempt.
   [[nodiscard]] virtual Result<std::set<SegmentPosition>> list_durable_segments(
       IndexRange segment_times) = 0;
 
-  /// Sends a finished shard of the segment at `position` to both replicas, or to one if the other
-  /// is down. A small shard is copied into a batch; a large one is read by a thread per replica
+  /// Sends a finished shard of the segment at `position` to its replicas, or to those that are not
+  /// down. A small shard is copied into a batch; a large one is read by a thread per replica
   /// before the call returns. Call it from several threads to keep all nodes busy.
   [[nodiscard]] virtual Status upload_shard(const SegmentPosition& position,
                                             const ShardInput& shard) = 0;
@@ -111,7 +114,7 @@ class IngestSession {
   [[nodiscard]] virtual Status synthesize_shards(const JobProgressHandler& on_progress) = 0;
 
   /// Sends the remaining batches and commits the version if every shard of the attempt, from any
-  /// host, is durable on two nodes. Idempotent. No upload may be running.
+  /// host, is durable on all its replicas. Idempotent. No upload may be running.
   ///
   /// Returns ErrorCode::failed_precondition if the dataset has changed or the attempt has expired.
   [[nodiscard]] virtual Result<IngestOutcome> commit(const JobProgressHandler& on_progress) = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <future>
+#include <numeric>
 #include <utility>
 
 #include "catalog/records/upload_format.h"
@@ -69,6 +70,11 @@ Status ShardUploader::upload_shard(const SegmentPosition& position, const ShardI
   return is_full ? send_batches(kMaxBufferedBytes) : Status{};
 }
 
+std::int64_t ShardUploader::get_replica_count() {
+  const std::lock_guard lock(mutex_);
+  return std::ssize(get_replicas({}));
+}
+
 ShardUploader::Replicas ShardUploader::get_replicas(const SegmentPosition& position) const {
   Replicas replicas = map_.groups[map_.get_group_index(dataset_, position)].replicas;
   std::ranges::sort(replicas);
@@ -124,19 +130,32 @@ Status ShardUploader::send_batches(std::size_t max_buffered_bytes) {
 
 Status ShardUploader::send_to_replicas(const Replicas& replicas, const HttpRequest& request) {
   return retry_during_failover([&] {
-    std::atomic<bool> is_stored = false;
-    const bool has_first_failed = has_failed_recently(replicas[0]);
-    if (has_first_failed != has_failed_recently(replicas[1])) {
-      return send_to_replica(replicas, has_first_failed ? 1 : 0, request, is_stored);
+    std::vector<std::size_t> indices(replicas.size());
+    std::iota(indices.begin(), indices.end(), 0);
+    const auto failed_indices = std::ranges::stable_partition(
+        indices, [&](std::size_t index) { return !has_failed_recently(replicas[index]); });
+    if (failed_indices.size() < indices.size()) {
+      indices.erase(failed_indices.begin(), failed_indices.end());
     }
-    auto pending = std::async(std::launch::async,
-                              [&] { return send_to_replica(replicas, 1, request, is_stored); });
-    const Status first = send_to_replica(replicas, 0, request, is_stored);
-    const Status second = pending.get();
+    std::atomic<bool> is_stored = false;
+    std::vector<std::future<Status>> results;
+    for (const std::size_t index : indices) {
+      results.push_back(
+          std::async(results.empty() ? std::launch::deferred : std::launch::async,
+                     [&, index] { return send_to_replica(replicas, index, request, is_stored); }));
+    }
+    // A refusal outweighs a success, and that an unreachable node.
+    Status outcome = make_error(ErrorCode::unavailable, "no replica is reachable");
     const auto is_unreachable = [](const Status& status) {
       return !status && status.error().code == ErrorCode::unavailable;
     };
-    return is_unreachable(first) || (first && !is_unreachable(second)) ? second : first;
+    for (std::future<Status>& result : results) {
+      if (Status status = result.get();
+          is_unreachable(outcome) || (outcome && !is_unreachable(status))) {
+        outcome = std::move(status);
+      }
+    }
+    return outcome;
   });
 }
 
@@ -144,7 +163,10 @@ Status ShardUploader::send_to_replica(const Replicas& replicas, std::size_t inde
                                       HttpRequest request, std::atomic<bool>& is_stored) {
   const std::string& node_id = replicas.at(index);
   std::unique_lock lock(mutex_);
-  const std::array urls{node_urls_[replicas[0]], node_urls_[replicas[1]]};
+  std::vector<std::string> urls;
+  for (const std::string& id : replicas) {
+    urls.push_back(node_urls_[id]);
+  }
   request.url = fmt::format("{}/v1/ingests/{}/shards{}", urls.at(index),
                             dataset_.extents.back().generation, request.url);
   lock.unlock();

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <chrono>
 #include <map>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "catalog/records/data_records.pb.h"
 #include "catalog/records/placement_map.h"
@@ -16,9 +16,9 @@ namespace nearcut {
 
 /// Sends the shards of one ingest attempt to their replicas. Thread-safe.
 ///
-/// A request succeeds once one replica has stored it and the other has stored it or is unreachable.
-/// The commit completes the replicas. A shard whose replicas change before its request ends is sent
-/// to the new ones, because a move does not wait for uploads under an outdated map.
+/// A request succeeds once one replica has stored it and each other has stored it or is
+/// unreachable. The commit completes the replicas. A shard whose replicas change before its request
+/// ends is sent to the new ones, because a move does not wait for uploads under an outdated map.
 class ShardUploader {
  public:
   /// Both arguments must outlive the uploader. The last extent of `dataset` is the attempt's.
@@ -33,9 +33,12 @@ class ShardUploader {
 
   [[nodiscard]] Status flush_batches();
 
+  /// Returns the number of replicas that each shard has in the current map.
+  [[nodiscard]] std::int64_t get_replica_count();
+
  private:
   using Clock = std::chrono::steady_clock;
-  using Replicas = std::array<std::string, kReplicaCount>;
+  using Replicas = std::vector<std::string>;
 
   /// Returns the sorted ids. This method and the next require `mutex_`.
   [[nodiscard]] Replicas get_replicas(const SegmentPosition& position) const;
@@ -45,7 +48,7 @@ class ShardUploader {
   /// Sends the largest batches until at most `max_buffered_bytes` remain, and none is full.
   [[nodiscard]] Status send_batches(std::size_t max_buffered_bytes);
   [[nodiscard]] Status send_to_replicas(const Replicas& replicas, const HttpRequest& request);
-  /// Sends `request` to `replicas[index]`, and sets `is_stored` after success. Once the other
+  /// Sends `request` to `replicas[index]`, and sets `is_stored` after success. Once another
   /// replica has set it, a stalled node is unreachable before the request's timeout.
   [[nodiscard]] Status send_to_replica(const Replicas& replicas, std::size_t index,
                                        HttpRequest request, std::atomic<bool>& is_stored);

@@ -361,6 +361,19 @@ paths:
       responses: &empty_responses
         "204": {description: Success}
         default: *error
+  /v1/datasets/{dataset}/replicas:
+    put:
+      operationId: setReplicaCount
+      tags: [Datasets]
+      summary: Store all versions of the dataset on two or three nodes, copying in the background
+      x-role: ingest
+      parameters: [*dataset, *write_token]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [replica_count], properties: {replica_count: {enum: [2, 3]}}}
+      responses: *empty_responses
   /v1/datasets/{dataset}/profile:
     get:
       operationId: showSourceProfile
@@ -1141,6 +1154,7 @@ components:
         segment_step_counts: *counts
         chunk_shape: *counts
         quality_variable: {type: [string, "null"]}
+        replica_count: *count
         run_length: *count
         segment_count: *count
         extents:
@@ -1216,6 +1230,12 @@ components:
         problems: {description: Failures that need an operator and their remedies, type: array, items: *text}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         replication: {$ref: "#/components/schemas/Replication"}
+        catalog:
+          type: object
+          properties:
+            etcd_member_count: *count
+            witness_ids: *texts
+            tolerated_failure_count: {description: Further nodes without which writes work; -1 if they fail now, type: integer}
     Node:
       type: object
       required: [id, role, state, http_url]
@@ -1231,6 +1251,7 @@ components:
         incarnation: *text
         version: *text
         worker_threads: *count
+        capacity_bytes: *count
         is_live: *flag
         registration_revision: *count
         catalog_revision: *count
@@ -1288,6 +1309,19 @@ components:
         degraded_group_count: *count
         moving_group_count: *count
         open_ingest_count: *count
+        pools:
+          type: array
+          items:
+            type: object
+            properties:
+              replica_count: *count
+              group_count: *count
+              degraded_group_count: *count
+              moving_group_count: *count
+              tolerated_failure_count: {description: A lower bound on the further nodes that can be lost; -1 if a group has no complete replica, type: integer}
+              tolerated_failure_count_after_rack_loss: {type: integer}
+              dataset_count: *count
+              dataset_names: {description: Up to 20 unrestricted datasets with three replicas, type: array, items: *text}
         nodes:
           type: array
           items:
