@@ -4,6 +4,7 @@
 #include "disk/disk_set.h"
 #include "executor/capacity.h"
 #include "executor/message_types.h"
+#include "executor/query.pb.h"
 #include "memory/block_statistics.h"
 #include "replica/peer_status_table.h"
 
@@ -44,6 +45,7 @@ NodeScheduler::NodeScheduler(NodeContext& context, DataService& data, PlanServic
                  has_scheduler_thread(context)),
       executor_(context.config, scheduler_, data),
       prefetcher_(scheduler_, data),
+      checkpoints_(scheduler_, data.get_local_partial_store()),
       tick_timer_(context.loop) {
   context.transport.set_handler(kSchedulerMessage, [this](IncomingMessage message) {
     scheduler_.post_input([message = std::move(message)](Scheduler& scheduler) mutable {
@@ -73,6 +75,7 @@ void NodeScheduler::stop_work() {
   scheduler_.apply_input([this](Scheduler&) { executor_.cancel_all_work(); });
   executor_.join_threads();
   prefetcher_.stop_prefetches();
+  checkpoints_.stop_loads();
 }
 
 void NodeScheduler::start_job(JobRequest request, std::shared_ptr<JobChannel> channel) {
@@ -118,8 +121,12 @@ void NodeScheduler::broadcast_discard(const JobKey& key) {
 }
 
 void NodeScheduler::handle_discard(const IncomingMessage& message) {
-  scheduler_.post_input([is_selected = decode_job_selector(message)](Scheduler& scheduler) {
+  scheduler_.post_input([this, selector = parse_header<query_wire::JobSelector>(message),
+                         is_selected = decode_job_selector(message)](Scheduler& scheduler) {
     scheduler.discard_jobs(is_selected);
+    if (selector) {
+      checkpoints_.remove_job({selector->user_name(), selector->job_id()});
+    }
   });
 }
 

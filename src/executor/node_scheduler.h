@@ -11,6 +11,7 @@
 #include "executor/scan_prefetcher.h"
 #include "executor/scheduler_loop.h"
 #include "executor/storage_connections.h"
+#include "executor/stored_checkpoints.h"
 #include "executor/work_executor.h"
 #include "service/context.h"
 
@@ -53,6 +54,7 @@ class NodeScheduler final : private SchedulerHost {
   bool has_stalled_disk() override;
   std::optional<LinkSample> sample_link() override;
   std::size_t lend_memory(std::size_t idle_bytes) override;
+  schedule::CheckpointArchive* find_checkpoint_archive() override { return &checkpoints_; }
   void send_message(const std::string& node_id, std::string message) override;
   void send_payload(const std::string& node_id, std::string message,
                     std::shared_ptr<const Block> payload, SendToken token) override;
@@ -78,6 +80,7 @@ class NodeScheduler final : private SchedulerHost {
   SchedulerLoop scheduler_;
   WorkExecutor executor_;
   ScanPrefetcher prefetcher_;
+  StoredCheckpoints checkpoints_;
   StorageConnections storage_connections_{context_};
   JobRetention retention_{context_, scheduler_};
   std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;

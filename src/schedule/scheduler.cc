@@ -277,6 +277,11 @@ void Scheduler::handle_transfer_progress(const std::string& node_id) {
   implementation_->begin_input().handle_transfer_progress(node_id);
 }
 
+void Scheduler::handle_checkpoint_loaded(WorkId work_id, std::optional<Block> partial) {
+  implementation_->begin_input().get_worker().get_runner().handle_checkpoint_loaded(
+      work_id, std::move(partial));
+}
+
 void Scheduler::handle_payload_sent(SendToken token) {
   implementation_->begin_input().get_worker().get_runner().handle_payload_sent(token);
 }

@@ -22,6 +22,10 @@
 
 namespace nearcut {
 
+namespace schedule {
+class CheckpointArchive;
+}
+
 /// Identifies one run of a job's coordinator in the whole cluster. Random and nonzero.
 using CoordinatorId = std::uint64_t;
 /// Identifies a unit of work or a merge on one node.
@@ -243,6 +247,9 @@ class SchedulerHost {
   /// Returns the bytes of the checkpoint pool that the caches take besides.
   [[nodiscard]] virtual std::size_t lend_memory(std::size_t /*idle_bytes*/) { return 0; }
 
+  /// Returns nullptr if the node keeps partials only in memory.
+  [[nodiscard]] virtual schedule::CheckpointArchive* find_checkpoint_archive() { return nullptr; }
+
   /// Sends `message` to Scheduler::handle_message() of another node. Messages to one node arrive
   /// in order, and so do payloads; a message may overtake a payload. If either may have been lost,
   /// the host calls Scheduler::handle_disconnect() on the sending node.
@@ -288,7 +295,8 @@ class SchedulerHost {
 enum class StopMode : std::uint8_t {
   /// Every node frees the job's state at once.
   discard_partials,
-  /// The client may reconnect: finished work stays for SchedulerOptions::orphan_timeout.
+  /// The client may reconnect: finished work stays in memory for SchedulerOptions::orphan_timeout,
+  /// and then in the CheckpointArchive.
   keep_partials,
   /// The job is complete, but its last frames may not reach the client: only the latest roots stay
   /// for SchedulerOptions::orphan_timeout.
@@ -349,6 +357,8 @@ class Scheduler {
   void handle_work_finished(WorkId work_id, WorkOutcome outcome);
   /// `loaded_bytes` were not cached before.
   void handle_scan_prefetched(const ScanKey& key, std::size_t loaded_bytes);
+  /// `partial` is absent if the CheckpointArchive has lost it.
+  void handle_checkpoint_loaded(WorkId work_id, std::optional<Block> partial);
   /// `parent` is MergeRequest::left after the merge.
   void handle_merge_finished(WorkId work_id, Result<Block> parent);
 

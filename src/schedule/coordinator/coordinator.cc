@@ -436,7 +436,13 @@ Dispatcher& Coordinator::get_dispatcher() {
 
 void Coordinator::finish_job(JobOutcome outcome) {
   phase_ = outcome.status ? Phase::delivered : Phase::failed;
-  if (!outcome.status) {
+  if (!outcome.status && outcome.status.error().code == ErrorCode::unreadable_segments) {
+    // The job can be resumed once the nodes are back, so no later ending discards its work.
+    close_sessions(StopMode::keep_partials);
+    for (auto& [node_id, session] : job_.sessions.get_sessions()) {
+      session.was_opened = false;
+    }
+  } else if (!outcome.status) {
     close_sessions(outcome.status.error().code == ErrorCode::unavailable
                        ? StopMode::keep_partials
                        : StopMode::discard_partials);

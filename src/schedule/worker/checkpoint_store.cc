@@ -116,14 +116,15 @@ void CheckpointStore::discard_job(const WorkerJob& job) {
   }
 }
 
-void CheckpointStore::report_partials(WorkerJob& job) const {
+void CheckpointStore::list_partials(const WorkerJob& job, PartialSnapshot& partials,
+                                    PartialSnapshot& closed_roots) const {
   if (has_partials(job)) {
     const JobEntries& entries = jobs_.at(job.identity->job_id);
     for (const auto& [subtree, entry] : entries.saved) {
-      encode_subtree(subtree, *job.add_event().mutable_saved_partial());
+      partials[subtree] = entry.partial;
     }
     for (const Entry& root : entries.closed_roots) {
-      encode_subtree(root.subtree, *job.add_event().mutable_saved_partial());
+      closed_roots[root.subtree] = root.partial;
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "schedule/worker/checkpoint_writer.h"
 #include "schedule/worker/worker_job.h"
 
 namespace nearcut::schedule {
@@ -38,7 +39,9 @@ class CheckpointStore {
   void discard_partials(const WorkerJob& job);
   /// Requires that the job has no executions.
   void discard_job(const WorkerJob& job);
-  void report_partials(WorkerJob& job) const;
+  /// Adds the job's saved partials, and the roots of its closed segments.
+  void list_partials(const WorkerJob& job, PartialSnapshot& partials,
+                     PartialSnapshot& closed_roots) const;
 
   [[nodiscard]] bool has_partials(const WorkerJob& job) const;
   /// Returns how many of the job's partials came from save_partial().

@@ -54,6 +54,7 @@ void ExecutionRunner::start_execution(const std::shared_ptr<WorkerJob>& job,
 void ExecutionRunner::release_execution(WorkerJob& job, ExecutionId execution_id) {
   WorkerExecution* execution = find_attached(job, execution_id);
   if (execution == nullptr) {
+    loader_.cancel_transfers(job, execution_id);
     return;
   }
   if (SharedBlock partial = execution->take_partial();
@@ -130,6 +131,26 @@ void ExecutionRunner::handle_scan_prefetched(const ScanKey& key, std::size_t loa
   }
 }
 
+void ExecutionRunner::handle_checkpoint_loaded(WorkId work_id, std::optional<Block> partial) {
+  const std::optional<CheckpointLoader::Transfer> transfer = loader_.finish_load(work_id);
+  if (!transfer) {
+    return;
+  }
+  WorkerJob& job = *transfer->job;
+  const auto send_partial = [&] {
+    WorkerExecution& execution =
+        executions_
+            .try_emplace(work_id, context_, merger_, transfer->job, work_id, transfer->command)
+            .first->second;
+    job.attached_work_ids[execution.get_execution_id()] = work_id;
+    execution.start_transfer(share_block(*std::move(partial)));
+    advance_execution(execution);
+  };
+  if (!partial || !job.description->run_with_plan(std::cref(send_partial))) {
+    job.report_execution_failure(transfer->command.execution_id());
+  }
+}
+
 void ExecutionRunner::handle_payload_sent(SendToken token) {
   WorkerExecution& execution = executions_.at(token.work_id);
   execution.finish_send(token.memory_bytes);
@@ -163,6 +184,7 @@ void ExecutionRunner::handle_tick() {
 
 void ExecutionRunner::start_queued_executions() {
   memory_blocked_work_id_ = 0;
+  loader_.start_loads();
   queue_.get_scans().send_due_offers();
   queue_.get_scans().update_prefetches(/*is_enabled=*/slots_.has_cold_reads() &&
                                        slots_.has_concurrent_scans());
@@ -188,6 +210,14 @@ void ExecutionRunner::send_partials() {
       return execution.get_work().task == task && execution.get_phase() != Phase::finished;
     });
   });
+}
+
+void ExecutionRunner::list_orphan_partials(const WorkerJob& job, PartialSnapshot& partials) const {
+  for (const auto& [leaf, work_id] : job.orphan_work_ids) {
+    if (SharedBlock partial = executions_.at(work_id).find_partial()) {
+      partials[leaf] = std::move(partial);
+    }
+  }
 }
 
 bool ExecutionRunner::has_free_slot() const {

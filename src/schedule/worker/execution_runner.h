@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "schedule/memory_pool.h"
+#include "schedule/worker/checkpoint_loader.h"
 #include "schedule/worker/checkpoint_store.h"
 #include "schedule/worker/work_queue.h"
 #include "schedule/worker/worker_execution.h"
@@ -31,6 +32,12 @@ class ExecutionRunner {
 
   /// Adopts an orphan of the same task, or queues new work.
   void start_execution(const std::shared_ptr<WorkerJob>& job, const wire::StartExecution& command);
+  /// Like start_execution(), for the transfer of a partial that only the CheckpointArchive has.
+  void start_archived_transfer(const std::shared_ptr<WorkerJob>& job,
+                               const wire::StartExecution& command) {
+    loader_.add_transfer({job, command});
+  }
+  void cancel_archived_transfers(const WorkerJob& job) { loader_.cancel_transfers(job); }
   /// These four methods ignore an unknown execution.
   ///
   /// The partial of a finished task moves to the CheckpointStore if that has free memory, so
@@ -47,6 +54,7 @@ class ExecutionRunner {
   void handle_input_consumed(WorkId work_id);
   void handle_work_finished(WorkId work_id, const WorkOutcome& outcome);
   void handle_scan_prefetched(const ScanKey& key, std::size_t loaded_bytes);
+  void handle_checkpoint_loaded(WorkId work_id, std::optional<Block> partial);
   void handle_payload_sent(SendToken token);
   [[nodiscard]] bool has_merge(WorkId work_id) const { return merger_.has_merge(work_id); }
   void finish_merge(WorkId work_id, Result<Block> parent);
@@ -59,6 +67,8 @@ class ExecutionRunner {
   /// Sends the partials that do not wait for a sibling on this node.
   void send_partials();
 
+  /// Adds the partials of the job's finished orphans.
+  void list_orphan_partials(const WorkerJob& job, PartialSnapshot& partials) const;
   [[nodiscard]] bool has_free_slot() const;
   [[nodiscard]] ScanQueue& get_scans() { return queue_.get_scans(); }
   [[nodiscard]] const ScanQueue& get_scans() const { return queue_.get_scans(); }
@@ -90,6 +100,7 @@ class ExecutionRunner {
   CheckpointStore& checkpoints_;
   PartialFinder find_partial_;
   MemoryPool pool_;
+  CheckpointLoader loader_{context_, pool_};
   SiblingMerger merger_{context_};
   std::map<WorkId, WorkerExecution> executions_;
   SlotTable slots_;

@@ -64,7 +64,7 @@ void Worker::handle_commands(const std::string& node_id, CoordinatorId coordinat
   } else if (is_current && commands.ending() == wire::Commands::KEEP_ROOTS) {
     complete_job(job);
   } else if (is_open && commands.ending() == wire::Commands::KEEP_PARTIALS) {
-    close_session(*job, StopMode::keep_partials);
+    suspend_session(*job);
   } else if (is_open) {
     job->contact_time = context_.now;
     for (const wire::Command& command : commands.commands()) {
@@ -161,6 +161,9 @@ void Worker::handle_tick() {
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     const JobPointer job = (entry++)->second;
     const Time idle_time = context_.now - job->contact_time;
+    if (checkpoint_writer_.is_snapshot_due(*job)) {
+      save_snapshot(*job);
+    }
     if (job->is_session_open) {
       if (idle_time > context_.options.tuning.session_timeout) {
         abort_session(*job);
@@ -169,7 +172,7 @@ void Worker::handle_tick() {
       }
     } else if (idle_time > context_.options.orphan_timeout ||
                (job->orphan_work_ids.empty() && !checkpoints_.has_partials(*job))) {
-      erase_job(job);
+      erase_job(job, /*keeps_archive=*/true);
     } else if (idle_time > context_.options.tuning.plan_retention_time) {
       // Queued queries may wait for the plan's memory. The next session prepares the job again.
       runner_.discard_stalled_orphans(*job);
@@ -293,7 +296,7 @@ void Worker::open_session(const std::string& node_id, CoordinatorId coordinator_
   job->is_batched = request.is_batched();
   job->report = {};
   job->request_flush();
-  checkpoints_.report_partials(*job);
+  report_partials(*job);
   for (const auto& [leaf, work_id] : job->orphan_work_ids) {
     encode_subtree(leaf, *job->add_event().mutable_orphan());
   }
@@ -317,6 +320,7 @@ void Worker::close_session(WorkerJob& job, StopMode mode) {
   job.contact_time = context_.now;
   job.deferred_commands.clear();
   runner_.get_scans().remove_job(job);
+  runner_.cancel_archived_transfers(job);
   while (!job.attached_work_ids.empty()) {
     runner_.detach_execution(job, job.attached_work_ids.begin()->first);
   }
@@ -324,9 +328,44 @@ void Worker::close_session(WorkerJob& job, StopMode mode) {
   combiner_.close_segments(job, mode == StopMode::keep_partials ? &checkpoints_ : nullptr);
 }
 
+void Worker::suspend_session(WorkerJob& job) {
+  job.is_session_open = false;
+  save_snapshot(job);
+  close_session(job, StopMode::keep_partials);
+}
+
+void Worker::save_snapshot(const WorkerJob& job) {
+  if (job.is_small()) {
+    return;
+  }
+  PartialSnapshot partials;
+  PartialSnapshot closed_roots;
+  for (const auto& [segment_id, segment] : job.segments) {
+    partials.insert(segment.partials.begin(), segment.partials.end());
+  }
+  checkpoints_.list_partials(job, partials, closed_roots);
+  runner_.list_orphan_partials(job, partials);
+  // The client of a running job receives most closed segments.
+  for (const auto& [root, partial] : closed_roots) {
+    partials.emplace(root, job.is_session_open ? nullptr : partial);
+  }
+  checkpoint_writer_.save_snapshot(job, partials);
+}
+
+void Worker::report_partials(WorkerJob& job) {
+  PartialSnapshot partials;
+  checkpoints_.list_partials(job, partials, /*closed_roots=*/partials);
+  for (const Subtree& subtree : checkpoint_writer_.open_job(job)) {
+    partials.emplace(subtree, nullptr);
+  }
+  for (const auto& [subtree, partial] : partials) {
+    encode_subtree(subtree, *job.add_event().mutable_saved_partial());
+  }
+}
+
 void Worker::abort_session(WorkerJob& job) {
   if (job.is_session_open) {
-    close_session(job, StopMode::keep_partials);
+    suspend_session(job);
     send_session_state(job.coordinator_node_id, job.coordinator_id, job.session_id,
                        wire::Report::LOST);
   }
@@ -355,6 +394,9 @@ void Worker::complete_job(const JobPointer& job) {
     close_segment(*job, job->segments.begin()->first);
   }
   discard_open_work(*job);
+  PartialSnapshot roots;
+  checkpoints_.list_partials(*job, roots, /*closed_roots=*/roots);
+  checkpoint_writer_.complete_job(*job, roots);
   // A new request may reuse the id of a complete job.
   job->is_resumed = false;
   if (!checkpoints_.has_partials(*job)) {
@@ -364,7 +406,8 @@ void Worker::complete_job(const JobPointer& job) {
   }
 }
 
-void Worker::erase_job(const JobPointer& job) {
+void Worker::erase_job(const JobPointer& job, bool keeps_archive) {
+  checkpoint_writer_.erase_job(*job, keeps_archive);
   discard_open_work(*job);
   checkpoints_.discard_job(*job);
   for (const CoordinatorId coordinator_id : job->coordinator_ids) {
@@ -399,12 +442,7 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
   }
   switch (command.kind_case()) {
     case wire::Command::kStartExecution:
-      if (const auto& start = command.start_execution();
-          start.action() == wire::StartExecution::SAVE_PARTIAL) {
-        checkpoints_.start_execution(*job, start.execution_id(), decode_subtree(start.subtree()));
-      } else {
-        runner_.start_execution(job, start);
-      }
+      start_execution(job, command.start_execution());
       break;
     case wire::Command::kReleaseExecutionId:
       runner_.release_execution(*job, command.release_execution_id());
@@ -425,6 +463,7 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
     case wire::Command::kDiscardPartial:
       runner_.discard_orphans(*job, decode_subtree(command.discard_partial()));
       checkpoints_.discard_partial(*job, decode_subtree(command.discard_partial()));
+      checkpoint_writer_.discard_partial(*job, decode_subtree(command.discard_partial()));
       break;
     case wire::Command::kDeclinedScan:
       runner_.get_scans().decline_offer(
@@ -432,6 +471,19 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
       break;
     case wire::Command::KIND_NOT_SET:
       break;
+  }
+}
+
+void Worker::start_execution(const JobPointer& job, const wire::StartExecution& command) {
+  const Subtree subtree = decode_subtree(command.subtree());
+  if (command.action() == wire::StartExecution::SAVE_PARTIAL) {
+    checkpoints_.start_execution(*job, command.execution_id(), subtree);
+  } else if (command.action() == wire::StartExecution::SEND_PARTIAL &&
+             checkpoint_writer_.has_partial(*job, subtree) &&
+             !Combiner::find_partial(*job, subtree) && !checkpoints_.find_partial(*job, subtree)) {
+    runner_.start_archived_transfer(job, command);
+  } else {
+    runner_.start_execution(job, command);
   }
 }
 

@@ -61,7 +61,13 @@ class Worker {
   void discard_open_work(WorkerJob& job);
   /// Applies StopMode::keep_roots.
   void complete_job(const JobPointer& job);
-  void erase_job(const JobPointer& job);
+  /// With `keeps_archive`, the job's partials on disk stay for its next coordinator.
+  void erase_job(const JobPointer& job, bool keeps_archive = false);
+  /// Like close_session(), but first archives the partials, of which memory may keep only some.
+  void suspend_session(WorkerJob& job);
+  void save_snapshot(const WorkerJob& job);
+  void report_partials(WorkerJob& job);
+  void start_execution(const JobPointer& job, const wire::StartExecution& command);
   /// Defers the command while the job has no plan.
   void submit_command(const JobPointer& job, const wire::Command& command);
   void run_command(const JobPointer& job, const wire::Command& command);
@@ -73,6 +79,7 @@ class Worker {
 
   SchedulerContext& context_;
   CheckpointStore checkpoints_;
+  CheckpointWriter checkpoint_writer_{context_};
   Combiner combiner_;
   ExecutionRunner runner_;
   std::map<std::string, JobPointer> jobs_;

@@ -94,6 +94,11 @@ class WorkerExecution {
   void send_frames();
   /// Returns the partial of finished work, or an empty block. The execution must be abandoned next.
   [[nodiscard]] SharedBlock take_partial();
+  /// Like take_partial(), but the execution keeps it.
+  [[nodiscard]] SharedBlock find_partial() const {
+    return retains_partial() && phase_ == Phase::finished && !outbox_.empty() ? outbox_.front()
+                                                                              : nullptr;
+  }
 
  private:
   [[nodiscard]] bool retains_partial() const;
