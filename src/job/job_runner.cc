@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "catalog/records/detached_jobs.h"
 #include "catalog/records/users.h"
 #include "executor/capacity.h"
 #include "executor/exceptions.h"
@@ -262,7 +263,10 @@ class JobRunner {
   }
 
   StopMode select_stop_mode() const {
-    if (report_.state == JobState::disconnected) {
+    // A detached job continues when its input is readable again.
+    if (report_.state == JobState::disconnected ||
+        (failure_.error.code == ErrorCode::unreadable_segments &&
+         is_detached_job_id(report_.key.job_id))) {
       return StopMode::keep_partials;
     }
     // Frames that the socket has accepted may still be lost, here or in a proxy.

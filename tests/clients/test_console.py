@@ -403,3 +403,27 @@ def test_map_has_no_values_in_gap(browser, gateway, regional_dataset, west, east
         return canvas.getContext("2d").getImageData(x, y, 1, 1).data[3];"""
     canvas = browser.find_elements(f"{RESULT} canvas")[0]
     assert browser.driver.execute_script(script, canvas) == expected_alpha
+
+
+def test_detached_job_is_listed_and_its_result_is_shown_and_saved(
+    browser, client, gateway, tiled_dataset, tmp_path
+):
+    behavior = {"behavior": "allow", "downloadPath": str(tmp_path)}
+    browser.driver.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
+    query = client.dataset(tiled_dataset).select("sst").reduce_time("mean")
+    job = query.submit_job()
+    job.wait_until_finished()
+
+    browser.open_page(gateway, "jobs")
+    browser.wait_for_text(f"{job.job_id}completed", "tr")
+    browser.open_page(gateway, f"jobs/{job.job_id}")
+
+    expected = query.to_xarray()
+    shown = read_pointer_values(browser, 200, 20)
+    value = expected.sst_mean.sel(lat=float(shown["lat"]), lon=float(shown["lon"]))
+    np.testing.assert_allclose(float(shown["sst_mean"].replace("missing", "nan")), value, 1e-5)
+    browser.find_elements(f"{RESULT} button")[0].click()
+    path = tmp_path / f"job.{job.job_id}.nc"
+    wait_until(lambda: path.exists() and path.stat().st_size > 0, "the file is saved")
+    xr.testing.assert_equal(xr.load_dataset(path), expected)
+    browser.save_screenshot("detached_job")

@@ -17,7 +17,17 @@ from harness.replicas import (
     wait_until_stored_twice,
 )
 from harness.testing.catalog_faults import empty_etcd, run_catalog_command
+from harness.testing.detached_jobs import (
+    add_user_view,
+    assert_same_result,
+    hold_slot,
+    submit_job,
+    wait_for_job,
+    write_query,
+    write_result,
+)
 from harness.testing.marks import expect_bug
+from harness.testing.small_clusters import ingest_empty_dataset
 
 DISK_BYTES = 4 << 20
 
@@ -61,6 +71,30 @@ def test_a_purge_frees_disks_without_any_free_block(tmp_path):
         cluster.run("dataset", "delete", "sst", "--purge")
 
         wait_until(lambda: not any(map(list_shards, nodes)), "the shards are collected")
+
+
+@pytest.mark.parametrize("full_disk_count", [1, 2])
+def test_a_detached_job_waits_for_space(tmp_path, full_disk_count):
+    query = {"dataset": "sst", "filters": [{"name": "reduce_space", "statistics": ["count"]}]}
+    with start_cluster_with_small_disks(tmp_path, 2) as cluster:
+        ingest_empty_dataset(cluster, "sst", 80)
+        expected = write_result(cluster, "query", write_query(cluster, query))
+        user, (gateway,) = add_user_view(cluster, "ada", "--max-running-queries", 1)
+        full_nodes = cluster.get_nodes("storage")[:full_disk_count]
+        with hold_slot(gateway, "sst"):
+            job_id = submit_job(user, query)
+            wait_for_job(user, job_id, lambda job: job["queue_position"], "the job is queued")
+            for node in full_nodes:
+                fill_disk(cluster, node)
+
+        job = wait_for_job(
+            user, job_id, lambda job: "space" in str(job["waiting_reason"]), "it waits"
+        )
+
+        assert job["result"] is None
+        for node in full_nodes:
+            Path(node["data_dir"], "other-data").unlink()
+        assert_same_result(write_result(user, "job", "fetch", job_id), expected)
 
 
 def test_a_repair_avoids_a_full_node(tmp_path):

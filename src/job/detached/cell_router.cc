@@ -6,7 +6,6 @@
 
 #include "ingest/cell_assembly.h"
 #include "ingest/cell_messages.h"
-#include "replica/data_messages.h"
 
 namespace nearcut {
 namespace {
@@ -14,6 +13,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr ResultCompression kCompression{ResultCodec::zstd, CompressionEffort::low};
+/// A node may first have to load the attempt's metadata, beside a scan.
+constexpr std::chrono::seconds kTransferTimeout{10};
 constexpr std::chrono::seconds kFailedNodeRetryDelay{30};
 constexpr std::chrono::milliseconds kBusyNodeRetryDelay{20};
 /// A node that lacks memory for this long counts as failed.
@@ -200,7 +201,7 @@ void CellRouter::send_piece(const std::shared_ptr<Piece>& piece, const NodeId& n
     --transfers->pending_count;
     transfers->changed.notify_all();
   };
-  routes_.rpc_.call(node_id, {kWriteCells, request_header_, piece->frame}, kWriteRequestTimeout,
+  routes_.rpc_.call(node_id, {kWriteCells, request_header_, piece->frame}, kTransferTimeout,
                     on_response);
 }
 

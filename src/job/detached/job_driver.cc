@@ -7,6 +7,8 @@
 #include "catalog/records/dataset_versions.h"
 #include "catalog/records/placement_transactions.h"
 #include "executor/exceptions.h"
+#include "executor/message_types.h"
+#include "executor/node_scheduler.h"
 #include "ingest/cell_messages.h"
 #include "job/detached/partition_dispatcher.h"
 #include "job/detached/result_attempt.h"
@@ -26,6 +28,7 @@ constexpr milliseconds kMinRetryDelay{100};
 /// A try that only finds nodes absent costs a request per node, and any other may repeat a scan.
 constexpr milliseconds kMaxListingRetryDelay{5000};
 constexpr milliseconds kMaxRunRetryDelay{60000};
+constexpr int kMinStalledTryCount = 3;
 constexpr milliseconds kMinAssemblyPollInterval{10};
 constexpr milliseconds kMaxAssemblyPollInterval{1000};
 /// The commit then copies the shards that a slow replica is still assembling.
@@ -96,12 +99,13 @@ class JobDriver::Try {
  private:
   /// Calls JobDriver::check_job() at most once per kCheckInterval.
   Status check_try() {
-    if (stop_token_.stop_requested()) {
-      return make_error(ErrorCode::cancelled, "this gateway no longer runs the job");
-    }
-    if (Clock::now() >= check_time_) {
+    const bool is_stopped = stop_token_.stop_requested();
+    if (is_stopped || Clock::now() >= check_time_) {
       NEARCUT_RETURN_IF_ERROR(driver_.check_job());
       check_time_ = Clock::now() + kCheckInterval;
+    }
+    if (is_stopped) {
+      return make_error(ErrorCode::cancelled, "this gateway no longer runs the job");
     }
     return {};
   }
@@ -119,6 +123,7 @@ class JobDriver::Try {
     NEARCUT_ASSIGN_OR_RETURN(const bool is_new, open_attempt(plan));
     if (is_new) {
       progress_.segment_states.assign(tiling_.get_tile_count(), SegmentState::missing);
+      announce_attempt();
     } else {
       update_progress();
       block_unreadable_segments(plan);
@@ -150,6 +155,20 @@ class JobDriver::Try {
     return {};
   }
 
+  [[nodiscard]] std::string format_listing_request() const {
+    WriteCellsRequest request;
+    request.set_generation(target_->get_extent().generation);
+    return request.SerializeAsString();
+  }
+
+  /// Makes the storage nodes load the attempt's metadata before the scan occupies its holders.
+  void announce_attempt() const {
+    for (const NodeId& node_id : list_replica_nodes(*catalog_.get_snapshot()->placement)) {
+      context_.node.rpc.call(node_id, {kListCells, format_listing_request()}, kWriteRequestTimeout,
+                             [](const Result<IncomingMessage>&) {});
+    }
+  }
+
   void update_progress() {
     const auto map = catalog_.get_snapshot()->placement;
     std::set<NodeId> holder_ids;
@@ -157,10 +176,8 @@ class JobDriver::Try {
       std::ranges::move(group.get_holders(), std::inserter(holder_ids, holder_ids.end()));
     }
     const std::vector<NodeId> node_ids(holder_ids.begin(), holder_ids.end());
-    WriteCellsRequest request;
-    request.set_generation(target_->get_extent().generation);
     const auto responses = context_.node.rpc.call_all_and_wait(
-        node_ids, kListCells, request.SerializeAsString(), kWriteRequestTimeout);
+        node_ids, kListCells, format_listing_request(), kWriteRequestTimeout);
     std::map<NodeId, CellListing> listings;
     for (std::size_t index = 0; index < node_ids.size(); ++index) {
       if (CellListing listing;
@@ -173,7 +190,6 @@ class JobDriver::Try {
         context_.routes.record_failure(node_ids[index]);
       }
     }
-    driver_.is_isolated_ = 2 * listings.size() < node_ids.size();
     progress_ = compute_stored_progress(*target_, tiling_, *map, listings);
     answered_node_ids_.clear();
     for (const auto& [node_id, listing] : listings) {
@@ -218,9 +234,6 @@ class JobDriver::Try {
   }
 
   Status run_missing_segments() {
-    if (driver_.is_isolated_) {
-      return make_waiting_error();
-    }
     Cursor cursor{job_.computation_id(), pinned_versions_};
     std::vector<IndexRange>& skipped = cursor.complete_segments;
     for (std::int64_t index = 0; index < tiling_.get_tile_count(); ++index) {
@@ -247,7 +260,7 @@ class JobDriver::Try {
       failure = dispatcher_->get_failure();
     }
     const Status status = sink.flush_frames();
-    if (!failure && !outcome) {
+    if (!outcome && (!failure || !is_transient_error(outcome.error().error))) {
       failure = outcome.error();
     }
     is_refused_ = failure && failure->retry_after_seconds;
@@ -270,12 +283,12 @@ class JobDriver::Try {
     request.set_generation(target_->get_extent().generation);
     dispatcher_ = std::make_shared<PartitionDispatcher>(context_, std::move(request),
                                                         driver_.query_text_, cursor);
-    dispatcher_->dispatch_partitions();
+    std::ignore = dispatcher_->dispatch_partitions();
   }
 
   Status observe_progress(const QueryProgress& progress) {
     if (dispatcher_) {
-      dispatcher_->dispatch_partitions();
+      NEARCUT_RETURN_IF_ERROR(dispatcher_->dispatch_partitions());
     }
     if (!blocked_share_) {
       blocked_share_ = get_share(progress_.count_segments(SegmentState::blocked));
@@ -412,13 +425,16 @@ milliseconds JobDriver::run_try(const std::stop_token& stop_token) {
     status = end_job(context_.data.get_catalog(), make_finished_record(), error);
     if (status) {
       log_info("job_id={} user={} has ended: {}", job_.job_id(), job_.user(), error.message);
-      context_.services.cancel_job({job_.user(), job_.job_id()});
+      cancel_partitions();
     }
   }
   if (query_text_.size() > kMaxRetainedQueryBytes) {
     std::string().swap(query_text_);
   }
   if (status) {
+    if (has_run_) {
+      context_.services.scheduler.broadcast_discard({job_.user(), job_.job_id()});
+    }
     return kMaxListingRetryDelay;
   }
   const bool is_refused = current_try && current_try->is_refused_;
@@ -428,12 +444,23 @@ milliseconds JobDriver::run_try(const std::stop_token& stop_token) {
   });
   const milliseconds max_delay =
       current_try && current_try->has_run() ? kMaxRunRetryDelay : kMaxListingRetryDelay;
-  return std::min(kMinRetryDelay * ((1 << std::min(stalled_try_count_, 16)) - 1), max_delay);
+  return std::min(kMinRetryDelay * ((1 << std::min(stalled_try_count_.load(), 16)) - 1), max_delay);
 }
 
 OwnedJobReport JobDriver::get_report() const {
   const std::lock_guard lock(mutex_);
   return report_;
+}
+
+bool JobDriver::is_stalled() const {
+  const std::lock_guard lock(mutex_);
+  return report_.state() == "waiting" && stalled_try_count_ >= kMinStalledTryCount;
+}
+
+void JobDriver::cancel_partitions() const {
+  std::ignore = context_.node.rpc.call_all_and_wait(
+      list_node_ids(context_.node.membership, NodeRole::compute), kCancelJob,
+      encode_job_selector({job_.user(), job_.job_id()}), kGatewayTimeout);
 }
 
 Result<User> JobDriver::check_job() const {

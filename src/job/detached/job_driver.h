@@ -25,8 +25,9 @@ class JobDriver {
   /// These are thread-safe.
   [[nodiscard]] const ActiveJobRecord& get_job() const { return job_; }
   [[nodiscard]] OwnedJobReport get_report() const;
-  /// Returns true if most storage nodes did not answer the last request.
-  [[nodiscard]] bool is_isolated() const { return is_isolated_; }
+  /// Returns true if the job waits after several tries that stored nothing. The cause may be a link
+  /// of this gateway, so another one should try too.
+  [[nodiscard]] bool is_stalled() const;
 
  private:
   class Try;
@@ -35,6 +36,7 @@ class JobDriver {
   [[nodiscard]] Result<User> check_job() const;
   [[nodiscard]] Status load_query();
   [[nodiscard]] FinishedJobRecord make_finished_record() const;
+  void cancel_partitions() const;
   void update_report(const std::function<void(OwnedJobReport&)>& update);
 
   DetachedContext& context_;
@@ -46,8 +48,7 @@ class JobDriver {
   std::int64_t stored_segment_count_ = 0;
   bool has_run_ = false;
   /// The consecutive tries that stored nothing new.
-  int stalled_try_count_ = 0;
-  std::atomic<bool> is_isolated_ = false;
+  std::atomic<int> stalled_try_count_ = 0;
   mutable std::mutex mutex_;
   OwnedJobReport report_;
 };

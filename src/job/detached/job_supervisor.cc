@@ -105,11 +105,21 @@ void JobSupervisor::supervise_jobs() {
 void JobSupervisor::start_try(const std::shared_ptr<OwnedJob>& job) {
   job->is_running = true;
   pool_.post([this, job] {
-    const std::chrono::milliseconds delay = job->driver.run_try(job->stop_source.get_token());
+    // A try would interrupt that of the gateway which has taken the job over.
+    const std::chrono::milliseconds delay =
+        job->driver.is_stalled() && is_running_elsewhere(job->driver.get_job())
+            ? kProbeInterval
+            : job->driver.run_try(job->stop_source.get_token());
     const std::lock_guard lock(mutex_);
     job->is_running = false;
     job->next_try_time = Clock::now() + delay;
     supervision_.request_run();
+  });
+}
+
+bool JobSupervisor::is_running_elsewhere(const ActiveJobRecord& job) {
+  return std::ranges::any_of(collect_reports({job}), [this](const auto& entry) {
+    return entry.second.gateway_id() != context_.node.self.id && entry.second.state() != "waiting";
   });
 }
 
@@ -118,16 +128,16 @@ bool JobSupervisor::is_owner(const std::string& job_id) {
   const auto own_position = std::ranges::find(candidates, context_.node.self.id);
   return own_position != candidates.end() &&
          std::all_of(candidates.begin(), own_position,
-                     std::bind_front(&JobSupervisor::probe_gateway, this));
+                     std::bind_front(&JobSupervisor::probe_gateway, this, job_id));
 }
 
-bool JobSupervisor::probe_gateway(const NodeId& gateway_id) {
+bool JobSupervisor::probe_gateway(const std::string& job_id, const NodeId& gateway_id) {
   const Clock::time_point now = Clock::now();
   Probe& probe = probes_[gateway_id];
   if (!probe.is_pending && now >= probe.next_time) {
     // An old failure says nothing about the gateway.
     if (now > probe.next_time + kTakeoverDelay) {
-      probe.failure_time.reset();
+      probe = {};
     }
     probe.is_pending = true;
     const auto record_response = [this, gateway_id, now](const Result<IncomingMessage>& message) {
@@ -138,22 +148,29 @@ bool JobSupervisor::probe_gateway(const NodeId& gateway_id) {
                   .failure_time = response && response->can_run_jobs()
                                       ? std::nullopt
                                       : std::optional(answered.failure_time.value_or(now))};
+      if (response) {
+        answered.stalled_job_ids.insert(response->stalled_job_ids().begin(),
+                                        response->stalled_job_ids().end());
+      }
     };
     context_.node.loop.post([this, gateway_id, record_response] {
       context_.node.rpc.call(gateway_id, {kListOwnedJobs}, kProbeTimeout, record_response);
     });
   }
-  return probe.failure_time && now - *probe.failure_time >= kTakeoverDelay;
+  return probe.stalled_job_ids.contains(job_id) ||
+         (probe.failure_time && now - *probe.failure_time >= kTakeoverDelay);
 }
 
 Result<RpcResponse> JobSupervisor::report_jobs(const IncomingMessage& message) {
   NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<OwnedJobsRequest>(message));
   OwnedJobsResponse response;
-  const bool is_synchronized = context_.node.catalog.is_synchronized();
+  response.set_can_run_jobs(context_.node.catalog.is_synchronized());
   const std::lock_guard lock(mutex_);
-  response.set_can_run_jobs(is_synchronized && std::ranges::none_of(jobs_, [](const auto& entry) {
-                              return entry.second->driver.is_isolated();
-                            }));
+  for (const auto& [job_id, job] : jobs_) {
+    if (request.job_ids().empty() && job->driver.is_stalled()) {
+      response.add_stalled_job_ids(job_id);
+    }
+  }
   for (const std::string& job_id : request.job_ids()) {
     if (const auto entry = jobs_.find(job_id); entry != jobs_.end()) {
       *response.add_jobs() = entry->second->driver.get_report();
@@ -180,8 +197,8 @@ std::map<std::string, OwnedJobReport> JobSupervisor::collect_reports(
     const auto response = message.and_then(parse_header<OwnedJobsResponse>);
     for (const OwnedJobReport& report :
          response ? response->jobs() : OwnedJobsResponse::default_instance().jobs()) {
-      // Of two owners, the one that can work describes the job.
-      if (response->can_run_jobs() || !reports.contains(report.job_id())) {
+      if ((response->can_run_jobs() && report.state() != "waiting") ||
+          !reports.contains(report.job_id())) {
         reports[report.job_id()] = report;
       }
     }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "base/periodic_task.h"
 #include "job/detached/job_driver.h"
@@ -22,7 +23,8 @@ class JobSupervisor {
   /// The gateway's jobs must have been interrupted.
   void stop();
 
-  /// Asks the possible owners of `jobs`, and returns their reports by job id. Blocks for at most
+  /// Asks the possible owners of `jobs`, and returns their reports by job id: of two, the one that
+  /// runs the job. Blocks for at most
   /// kGatewayTimeout.
   [[nodiscard]] std::map<std::string, OwnedJobReport> collect_reports(
       const std::vector<ActiveJobRecord>& jobs);
@@ -45,16 +47,19 @@ class JobSupervisor {
     Clock::time_point next_time;
     /// Absent while the gateway reports that it can run jobs.
     std::optional<Clock::time_point> failure_time;
+    std::set<std::string> stalled_job_ids;
   };
 
   void supervise_jobs();
+  [[nodiscard]] bool is_running_elsewhere(const ActiveJobRecord& job);
   [[nodiscard]] Status prune_records();
   [[nodiscard]] Result<RpcResponse> report_jobs(const IncomingMessage& message);
 
   // These require the mutex.
   [[nodiscard]] bool is_owner(const std::string& job_id);
-  /// Returns whether another gateway has failed for kTakeoverDelay, and asks it again.
-  [[nodiscard]] bool probe_gateway(const NodeId& gateway_id);
+  /// Returns whether another gateway has failed for kTakeoverDelay or is stalled in the job, and
+  /// asks it again.
+  [[nodiscard]] bool probe_gateway(const std::string& job_id, const NodeId& gateway_id);
   void start_try(const std::shared_ptr<OwnedJob>& job);
 
   DetachedContext& context_;

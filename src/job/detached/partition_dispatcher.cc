@@ -45,19 +45,23 @@ PartitionDispatcher::PartitionDispatcher(DetachedContext& context, RunPartitionR
   }
 }
 
-void PartitionDispatcher::dispatch_partitions() {
+Status PartitionDispatcher::dispatch_partitions() {
   std::unique_lock lock(mutex_);
   while (const std::optional<Assignment> assignment = assign_partition()) {
     lock.unlock();
     send_request(*assignment, /*is_start=*/true);
     lock.lock();
   }
-  const bool has_ended = (running_count_ == 0 && waiting_indices_.empty()) ||
-                         (failure_ && !is_transient_error(failure_->error));
-  if (has_ended && !std::exchange(is_stopped_, true)) {
+  const bool is_idle = running_count_ == 0 && waiting_indices_.empty();
+  if (failure_ && (is_idle || !is_transient_error(failure_->error))) {
+    // Completing the slot would discard the checkpoints of the failed partitions.
+    return tl::make_unexpected(failure_->error);
+  }
+  if (is_idle && !std::exchange(is_stopped_, true)) {
     // The lock keeps this from completing the slot of a later try.
     context_.services.jobs.complete_job({request_.user(), request_.job_id()});
   }
+  return {};
 }
 
 void PartitionDispatcher::stop_partitions() {
@@ -165,7 +169,7 @@ void PartitionDispatcher::handle_response(const Assignment& assignment,
     }
   }
   lock.unlock();
-  dispatch_partitions();
+  std::ignore = dispatch_partitions();
 }
 
 }  // namespace nearcut

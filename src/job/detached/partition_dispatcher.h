@@ -15,13 +15,14 @@ namespace nearcut {
 /// Thread-safe.
 class PartitionDispatcher : public std::enable_shared_from_this<PartitionDispatcher> {
  public:
-  /// `request` lacks the run id, the partition and the cursor. Completes the job's slot when no
-  /// partition is left. `context` must outlive the event loop's callbacks.
+  /// `request` lacks the run id, the partition and the cursor. Completes the job's slot when all
+  /// partitions have succeeded. `context` must outlive the event loop's callbacks.
   PartitionDispatcher(DetachedContext& context, RunPartitionRequest request,
                       const std::string& query_text, const Cursor& cursor);
 
-  /// Starts the partitions for which gateways have room. Call it periodically.
-  void dispatch_partitions();
+  /// Starts the partitions for which gateways have room. Call it periodically. Returns the error
+  /// with which the slot must end.
+  [[nodiscard]] Status dispatch_partitions();
   /// Starts and polls no further partition, so that those that run are abandoned.
   void stop_partitions();
 
