@@ -3,16 +3,20 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
+#include <mutex>
 #include <span>
 
 #include "base/hash.h"
+#include "catalog/records/membership.h"
 #include "etcd/snapshot.pb.h"
 
 namespace nearcut {
 namespace {
 
 using Entry = CatalogState::Entry;
+using SharedEntries = std::shared_ptr<const std::vector<Entry>>;
 
 /// A lookup decodes one page. A larger entry has a page of its own, which is not compressed.
 constexpr std::size_t kMaxPageBytes = 16 * kKibibyte;
@@ -41,6 +45,34 @@ std::size_t require_zstd_size(std::size_t result) {
 
 const std::string& get_key(const Entry& entry) { return entry->key; }
 
+/// Keeps the entries of the pages that were compressed or decoded last, about 1 MiB in a process.
+/// A change reads its few pages dozens of times.
+class RecentPages {
+ public:
+  using Reference = std::weak_ptr<const std::vector<Entry>>;
+
+  SharedEntries find_entries(const Reference& reference) {
+    const std::lock_guard lock(mutex_);
+    return reference.lock();
+  }
+  void add_entries(SharedEntries entries, Reference& reference) {
+    const std::lock_guard lock(mutex_);
+    reference = entries;
+    pages_[added_count_++ % pages_.size()].swap(entries);
+  }
+
+ private:
+  /// Also guards the references.
+  std::mutex mutex_;
+  std::array<SharedEntries, 24> pages_;
+  std::size_t added_count_ = 0;
+};
+
+RecentPages& get_recent_pages() {
+  static RecentPages& pages = *new RecentPages();
+  return pages;
+}
+
 }  // namespace
 
 struct CatalogState::Page {
@@ -51,12 +83,21 @@ struct CatalogState::Page {
       stored_bytes += count_entry_bytes(*entry);
       max_mod_revision = std::max(max_mod_revision, entry->mod_revision);
     }
+    auto shared_entries =
+        std::make_shared<const std::vector<Entry>>(page_entries.begin(), page_entries.end());
     if (!should_compress) {
-      entries.assign(page_entries.begin(), page_entries.end());
+      entries = std::move(shared_entries);
       memory_bytes +=
-          entries.size() == 1 && stored_bytes >= kMaxPageBytes ? stored_bytes : stored_bytes / 2;
+          entries->size() == 1 && stored_bytes >= kMaxPageBytes ? stored_bytes : stored_bytes / 2;
       return;
     }
+    // Each change of a node's liveness reads all records of the members.
+    if (first_key.starts_with(kMembershipPrefix)) {
+      entries = std::move(shared_entries);
+      memory_bytes += stored_bytes + entries->size() * kOverheadBytes;
+      return;
+    }
+    get_recent_pages().add_entries(std::move(shared_entries), recent_entries);
     StoredSnapshot stored;
     for (const Entry& entry : page_entries) {
       store_entry(*entry, stored);
@@ -69,9 +110,9 @@ struct CatalogState::Page {
     memory_bytes += std::max(compressed_entries.size(), stored_bytes / 2);
   }
 
-  [[nodiscard]] std::vector<Entry> decode_entries() const {
-    if (compressed_entries.empty()) {
-      return entries;
+  [[nodiscard]] SharedEntries load_entries() const {
+    if (SharedEntries found = entries ? entries : get_recent_pages().find_entries(recent_entries)) {
+      return found;
     }
     std::string bytes(
         ZSTD_getFrameContentSize(compressed_entries.data(), compressed_entries.size()), '\0');
@@ -79,10 +120,11 @@ struct CatalogState::Page {
                                       compressed_entries.size()));
     StoredSnapshot stored;
     stored.ParseFromString(bytes);
-    std::vector<Entry> decoded_entries;
+    const auto decoded_entries = std::make_shared<std::vector<Entry>>();
     for (KeyValue& entry : take_stored_entries(stored)) {
-      decoded_entries.push_back(std::make_shared<KeyValue>(std::move(entry)));
+      decoded_entries->push_back(std::make_shared<KeyValue>(std::move(entry)));
     }
+    get_recent_pages().add_entries(decoded_entries, recent_entries);
     return decoded_entries;
   }
 
@@ -90,8 +132,9 @@ struct CatalogState::Page {
   std::size_t memory_bytes;
   std::int64_t max_mod_revision = 0;
   /// One of these two is empty.
-  std::vector<Entry> entries;
+  SharedEntries entries;
   std::string compressed_entries;
+  mutable RecentPages::Reference recent_entries;
 };
 
 CatalogState::CatalogState() : pages_(std::make_shared<Pages>()) {}
@@ -142,13 +185,9 @@ Entry CatalogState::find_entry(std::string_view key) const {
   if (pages_->empty()) {
     return nullptr;
   }
-  const auto search_entries = [&](const std::vector<Entry>& entries) {
-    const auto position = std::ranges::lower_bound(entries, key, {}, get_key);
-    return position != entries.end() && (*position)->key == key ? *position : nullptr;
-  };
-  const Page& page = *(*pages_)[find_pages(key, {}).first];
-  return page.entries.empty() ? search_entries(page.decode_entries())
-                              : search_entries(page.entries);
+  const SharedEntries entries = (*pages_)[find_pages(key, {}).first]->load_entries();
+  const auto position = std::ranges::lower_bound(*entries, key, {}, get_key);
+  return position != entries->end() && (*position)->key == key ? *position : nullptr;
 }
 
 std::vector<Entry> CatalogState::list_entries(std::string_view prefix) const {
@@ -176,7 +215,7 @@ bool CatalogState::visit_entries(const Selection& selection, const EntryVisitor&
     if (page.max_mod_revision < selection.min_mod_revision) {
       continue;
     }
-    for (const Entry& entry : page.decode_entries()) {
+    for (const SharedEntries entries = page.load_entries(); const Entry& entry : *entries) {
       if (entry->key.starts_with(selection.prefix) && entry->key >= selection.begin_key &&
           entry->mod_revision >= selection.min_mod_revision && !visitor(entry)) {
         return false;
@@ -191,27 +230,28 @@ bool CatalogState::visit_changes(const CatalogState& earlier, std::string_view p
   struct Cursor {
     /// Returns the next key, without decoding its page, or null at the end.
     [[nodiscard]] const std::string* find_key() const {
-      if (entry_index < entries.size()) {
-        return &entries[entry_index]->key;
+      if (!remaining_entries.empty()) {
+        return &remaining_entries.front()->key;
       }
       return range.first < range.second ? &pages[range.first]->first_key : nullptr;
     }
     [[nodiscard]] const Page* find_undecoded_page() const {
-      return entry_index == entries.size() && range.first < range.second ? pages[range.first].get()
-                                                                         : nullptr;
+      return remaining_entries.empty() && range.first < range.second ? pages[range.first].get()
+                                                                     : nullptr;
     }
-    Entry take_entry() {
-      if (entry_index == entries.size()) {
-        entries = pages[range.first++]->decode_entries();
-        entry_index = 0;
+    /// The entry is valid until the next call.
+    const KeyValue* take_entry() {
+      if (remaining_entries.empty()) {
+        entries = pages[range.first++]->load_entries();
+        remaining_entries = *entries;
       }
-      return entries[entry_index++];
+      return std::exchange(remaining_entries, remaining_entries.subspan(1)).front().get();
     }
 
     const Pages& pages;
     std::pair<std::size_t, std::size_t> range;
-    std::vector<Entry> entries;
-    std::size_t entry_index = 0;
+    SharedEntries entries;
+    std::span<const Entry> remaining_entries;
   };
   Cursor old_cursor{*earlier.pages_, earlier.find_pages(prefix, {})};
   Cursor new_cursor{*pages_, find_pages(prefix, {})};
@@ -229,11 +269,12 @@ bool CatalogState::visit_changes(const CatalogState& earlier, std::string_view p
     if (!is_old && !is_new) {
       break;
     }
-    const Entry before = is_old ? old_cursor.take_entry() : nullptr;
-    const Entry after = is_new ? new_cursor.take_entry() : nullptr;
-    const bool is_unchanged = before && after && (before == after || *before == *after);
-    if (!is_unchanged && (before ? before : after)->key.starts_with(prefix) &&
-        !visitor(before.get(), after.get())) {
+    const KeyValue* before = is_old ? old_cursor.take_entry() : nullptr;
+    const KeyValue* after = is_new ? new_cursor.take_entry() : nullptr;
+    const bool is_unchanged =
+        before != nullptr && after != nullptr && (before == after || *before == *after);
+    if (!is_unchanged && (is_old ? before : after)->key.starts_with(prefix) &&
+        !visitor(before, after)) {
       return false;
     }
   }
@@ -263,8 +304,10 @@ void CatalogState::apply_events(std::vector<WatchEvent> events, std::int64_t rev
       pages->push_back(old_pages[index]);
       continue;
     }
-    const auto old_entries =
-        old_pages.empty() ? std::vector<Entry>() : old_pages[index]->decode_entries();
+    const SharedEntries loaded_entries = old_pages.empty()
+                                             ? std::make_shared<const std::vector<Entry>>()
+                                             : old_pages[index]->load_entries();
+    const std::vector<Entry>& old_entries = *loaded_entries;
     auto old_entry = old_entries.begin();
     std::vector<Entry> entries;
     bool has_changed = false;
