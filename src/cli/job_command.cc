@@ -60,7 +60,8 @@ void print_job(const Json& job) {
   add_row("progress", format_job_progress(job));
   add_row("elapsed", format_seconds(job.at("elapsed_seconds")));
   const Json& statistics = job.at("statistics");
-  for (const char* key : {"selected_bytes", "read_bytes", "network_bytes", "result_bytes"}) {
+  for (const char* key :
+       {"selected_bytes", "cached_bytes", "read_bytes", "network_bytes", "result_bytes"}) {
     if (statistics.contains(key)) {
       add_row(key, format_byte_size(statistics.at(key)));
     }

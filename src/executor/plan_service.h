@@ -60,6 +60,8 @@ class PlanService {
     return cache_.get_used_bytes() + planning_memory_.get_used_bytes();
   }
 
+  [[nodiscard]] PartialStore* find_partial_store() { return data_.find_partial_store(); }
+
   void join_threads();
 
  private:

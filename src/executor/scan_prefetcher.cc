@@ -3,8 +3,8 @@
 #include <limits>
 
 #include "disk/disk_client.h"
+#include "executor/scan_entries.h"
 #include "grid/time_segments.h"
-#include "plan/reuse/work_reuse.h"
 #include "plan/sources.h"
 #include "scan/segment_load.h"
 
@@ -13,7 +13,6 @@ namespace {
 
 void add_task_input(const QueryPlan& plan, const Work& work, PartialStore* partial_store,
                     SegmentLoad& load) {
-  locate_work_entries(plan, work, partial_store);
   const Source& source = plan.sources.front();
   const Dataset& dataset = *source.scan.dataset;
   SegmentPosition position = plan.describe_task(work.task).primary_segment;
@@ -39,6 +38,7 @@ void ScanPrefetcher::prefetch_scan(const ScanKey& key, const std::vector<WorkReq
   threads_.post([this, key, requests = requests]() mutable {
     const DiskClientScope disk_client(
         make_query_client(requests.front().identity->user, /*is_small=*/false));
+    locate_scan_entries(requests, data_.find_partial_store());
     SegmentLoad load;
     // No plan is kept during the waits, since its job may end.
     for (const WorkRequest& request : std::exchange(requests, {})) {

@@ -4,8 +4,8 @@
 
 #include "disk/disk_client.h"
 #include "executor/exceptions.h"
+#include "executor/scan_entries.h"
 #include "executor/unpinned_job.h"
-#include "plan/reuse/work_reuse.h"
 
 namespace nearcut {
 namespace {
@@ -64,11 +64,7 @@ void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
                 requests = std::move(requests),
                 store = resources_.data.find_partial_store()]() mutable {
     const DiskClientScope disk_client(client);
-    for (const WorkRequest& request : std::exchange(requests, {})) {
-      if (const auto* job = dynamic_cast<const PlannedJob*>(request.description.get())) {
-        locate_work_entries(job->get_plan(), request.work, store);
-      }
-    }
+    locate_scan_entries(std::exchange(requests, {}), store);
     const auto start_thread = [&threads, client](std::function<void()> function) {
       threads.post([client, function = std::move(function)] {
         const DiskClientScope detached_client(client);

@@ -1,5 +1,6 @@
 #include "job/query_reports.h"
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <set>
@@ -98,6 +99,17 @@ ClusterCapacity estimate_cluster_capacity(const PlannedJob& job, std::int64_t ta
           limit_to_tasks(compute_thread_count)};
 }
 
+/// Tasks also count halos, baselines and repetitions, which `selected_bytes` omits.
+std::uint64_t get_cached_bytes(const QueryPlan& plan, const JobStatistics& statistics) {
+  const std::uint64_t input_bytes =
+      statistics.cached_bytes + (statistics.stages.empty() ? 0 : statistics.stages[0].input_bytes);
+  if (input_bytes <= plan.selected_bytes) {
+    return statistics.cached_bytes;
+  }
+  return std::llround(static_cast<double>(statistics.cached_bytes) /
+                      static_cast<double>(input_bytes) * static_cast<double>(plan.selected_bytes));
+}
+
 Json describe_planned_stages(const QueryPlan& plan, const PlacementPrediction& prediction) {
   Json stages = Json::array();
   for (std::size_t index = 0; index < plan.stages.size(); ++index) {
@@ -140,8 +152,7 @@ std::string format_job_statistics(const QueryPlan& plan, const JobStatistics& st
                       {"read_bytes", statistics.read_bytes},
                       {"decompressed_bytes", statistics.decompressed_bytes},
                       {"shared_bytes", statistics.shared_bytes},
-                      // Halos and repeated tasks count more than once.
-                      {"cached_bytes", std::min(statistics.cached_bytes, plan.selected_bytes)},
+                      {"cached_bytes", get_cached_bytes(plan, statistics)},
                       {"network_bytes", statistics.network_bytes},
                       {"result_bytes", delivery.result_bytes},
                       {"elapsed_seconds", delivery.elapsed_seconds},

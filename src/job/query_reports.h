@@ -28,6 +28,7 @@ struct PlanMeasurements {
   LinkEstimate link;
   std::optional<double> client_link_bytes_per_second;
   StoredRatios stored_ratios;
+  std::uint64_t cached_bytes = 0;
 };
 
 [[nodiscard]] std::string format_explanation(const PlannedJob& job, const Membership& membership,

@@ -6,7 +6,7 @@
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 #include "filters/statistics/moment_accumulator.h"
-#include "filters/time/periods.h"
+#include "filters/time/baseline_plan.h"
 #include "filters/time/time_axis.h"
 
 namespace nearcut {
@@ -45,7 +45,7 @@ std::vector<Region> list_baseline_regions(const AnomalySettings& settings, Regio
   });
 }
 
-class AnomalyFilter final : public Filter {
+class AnomalyFilter final : public BaselineFilter {
  public:
   explicit AnomalyFilter(const AnomalySettings& settings)
       : settings_(settings), variables_(settings.variable_indices.size()) {}
@@ -87,11 +87,41 @@ class AnomalyFilter final : public Filter {
                        : output.write_buffer({input.time_index, input.lat, input.lon, columns_});
   }
 
+  /// Each variable has two fields: the counts and the sums of its accumulator.
+  void export_baseline_row(std::int64_t phase, std::int64_t row, std::size_t field_index,
+                           MutableColumn cells) const override {
+    const MomentAccumulator means = select_row(phase, row, field_index / 2);
+    for (std::int64_t x = 0; x < region_.lon.size(); ++x) {
+      static_cast<double*>(cells.values)[x] =
+          field_index % 2 == 0 ? means.counts[x] : means.sums[x];
+      set_bit_if(means.counts[x] != 0, cells.validity, x);
+    }
+  }
+
+  void import_baseline_row(std::int64_t phase, std::int64_t row, std::size_t field_index,
+                           MutableColumn cells) override {
+    const MomentAccumulator means = select_row(phase, row, field_index / 2);
+    for (std::int64_t x = 0; x < region_.lon.size(); ++x) {
+      const double value = get_bit(cells.validity, x) ? static_cast<double*>(cells.values)[x] : 0;
+      if (field_index % 2 == 0) {
+        means.counts[x] = static_cast<std::int32_t>(value);
+      } else {
+        means.sums[x] = value;
+      }
+    }
+  }
+
  private:
   struct VariableState {
     MomentAccumulator climatology;
     MutableColumn anomalies;
   };
+
+  [[nodiscard]] MomentAccumulator select_row(std::int64_t phase, std::int64_t row,
+                                             std::size_t variable_index) const {
+    const std::int64_t index = planes_.plane_by_phase[phase] * region_.lat.size() + row;
+    return select_moment_rows(variables_[variable_index].climatology, {index, index + 1});
+  }
 
   const AnomalySettings& settings_;
   Region region_;
@@ -101,10 +131,10 @@ class AnomalyFilter final : public Filter {
   std::vector<Column> columns_;
 };
 
-class AnomalyPlan final : public FilterPlan {
+class AnomalyPlan final : public BaselinePlan {
  public:
   AnomalyPlan(Schema output_schema, AnomalySettings settings)
-      : FilterPlan(std::move(output_schema)), settings_(std::move(settings)) {}
+      : BaselinePlan(std::move(output_schema)), settings_(std::move(settings)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
     std::vector<Region> regions = list_baseline_regions(settings_, output_region);
@@ -118,6 +148,18 @@ class AnomalyPlan final : public FilterPlan {
 
   double get_nanoseconds_per_input_cell() const override {
     return 0.4 * static_cast<double>(settings_.variable_indices.size());
+  }
+
+  IndexRange get_baseline_steps() const override { return settings_.baseline; }
+  std::span<const std::int32_t> get_phases() const override { return settings_.phases; }
+  std::size_t get_field_count() const override { return 2 * settings_.variable_indices.size(); }
+
+  std::size_t count_baseline_regions(const Region& output_region) const override {
+    return list_baseline_regions(settings_, output_region).size();
+  }
+
+  PhaseSet find_needed_phases(IndexRange output_steps) const override {
+    return collect_phases(output_steps);
   }
 
  private:

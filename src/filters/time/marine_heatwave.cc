@@ -3,12 +3,14 @@
 // 64 cells at a time.
 
 #include <algorithm>
+#include <cmath>
 
 #include "filters/common/column_kernels.h"
 #include "filters/common/output_buffer.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 #include "filters/statistics/selection_kernels.h"
+#include "filters/time/baseline_plan.h"
 #include "filters/time/heatwave_thresholds.h"
 #include "filters/time/time_axis.h"
 
@@ -29,6 +31,7 @@ struct HeatwaveSettings {
   /// For each time step, its calendar day, and its day on an axis whose long gaps are shortened.
   std::vector<std::int32_t> phases;
   std::vector<std::int64_t> days;
+  IndexRange baseline_steps;
 
   /// Adds the steps that can decide whether one of `output_steps` is in a heatwave.
   [[nodiscard]] IndexRange add_halo(IndexRange output_steps) const {
@@ -91,7 +94,7 @@ void invert_words(std::span<std::uint64_t> words) {
   std::ranges::transform(words, words.begin(), std::bit_not());
 }
 
-class HeatwaveFilter final : public Filter {
+class HeatwaveFilter final : public BaselineFilter {
  public:
   HeatwaveFilter(const Schema& output_schema, const HeatwaveSettings& settings)
       : settings_(settings), thresholds_(settings.thresholds), output_buffer_(output_schema) {}
@@ -147,6 +150,25 @@ class HeatwaveFilter final : public Filter {
     const bool is_last_buffer = input.time_index + 1 == settings_.add_halo(output_steps_).end &&
                                 input.lat.end == region_.lat.end;
     return is_last_buffer ? write_output_steps(output) : Status();
+  }
+
+  void export_baseline_row(std::int64_t phase, std::int64_t row, std::size_t /*field_index*/,
+                           MutableColumn cells) const override {
+    const std::span<const double> thresholds = thresholds_.get_row(phase, row);
+    std::ranges::copy(thresholds, static_cast<double*>(cells.values));
+    for (std::int64_t x = 0; x < std::ssize(thresholds); ++x) {
+      set_bit_if(!std::isnan(thresholds[x]), cells.validity, x);
+    }
+  }
+
+  void import_baseline_row(std::int64_t phase, std::int64_t row, std::size_t /*field_index*/,
+                           MutableColumn cells) override {
+    const std::span<double> thresholds = thresholds_.get_row(phase, row);
+    for (std::int64_t x = 0; x < std::ssize(thresholds); ++x) {
+      if (get_bit(cells.validity, x)) {
+        thresholds[x] = static_cast<double*>(cells.values)[x];
+      }
+    }
   }
 
  private:
@@ -222,10 +244,10 @@ class HeatwaveFilter final : public Filter {
   std::span<std::uint64_t> is_at_least_;
 };
 
-class HeatwavePlan final : public FilterPlan {
+class HeatwavePlan final : public BaselinePlan {
  public:
   HeatwavePlan(Schema output_schema, HeatwaveSettings settings)
-      : FilterPlan(std::move(output_schema)), settings_(std::move(settings)) {}
+      : BaselinePlan(std::move(output_schema)), settings_(std::move(settings)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
     std::vector<Region> regions;
@@ -244,6 +266,22 @@ class HeatwavePlan final : public FilterPlan {
 
   double get_nanoseconds_per_input_cell() const override {
     return 3 + static_cast<double>(settings_.thresholds.blocks.get_window_days());
+  }
+
+  IndexRange get_baseline_steps() const override { return settings_.baseline_steps; }
+  std::span<const std::int32_t> get_phases() const override { return settings_.phases; }
+  std::size_t get_field_count() const override { return 1; }
+
+  std::size_t count_baseline_regions(const Region& /*output_region*/) const override {
+    return settings_.thresholds.blocks.get_step_ranges().size();
+  }
+
+  PhaseSet find_needed_phases(IndexRange output_steps) const override {
+    return collect_phases(settings_.add_halo(output_steps));
+  }
+
+  PhaseSet find_computed_phases(IndexRange /*output_steps*/) const override {
+    return ~PhaseSet() >> (kMaxCycleLength - settings_.thresholds.blocks.get_day_count());
   }
 
  private:
@@ -311,6 +349,7 @@ FilterPlanResult create_heatwave_plan(const HeatwaveParameters& parameters,
   NEARCUT_ASSIGN_OR_RETURN(
       settings.days,
       number_days(schema.grid, std::max(settings.max_gap_days, settings.max_missing_days)));
+  settings.baseline_steps = baseline_steps;
   settings.column_type = arguments.input_schema.variables[settings.variable_index].column_type;
   settings.phases = compute_phases(schema.grid, PeriodUnit::day);
   settings.thresholds.blocks = BaselineBlocks(

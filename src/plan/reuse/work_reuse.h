@@ -26,6 +26,8 @@ class WorkReuse {
   /// `pipeline` has the first stages of those given to the constructor, and all that `work` runs.
   [[nodiscard]] Pipeline rewrite_pipeline(Pipeline pipeline);
   [[nodiscard]] const Pipeline& get_task_pipeline() const { return task_pipeline_; }
+  /// Returns the groups in which it has looked for entries.
+  [[nodiscard]] const std::vector<PartialGroup>& get_groups() const { return groups_; }
 
   /// Returns the uncompressed bytes of the task's input cells that entries replace.
   [[nodiscard]] std::uint64_t get_cached_bytes() const;
@@ -34,6 +36,8 @@ class WorkReuse {
   void add_statistics(std::span<StageStatistics> statistics) const;
 
  private:
+  void insert_stage(std::size_t index, std::shared_ptr<const FilterPlan> plan);
+
   const QueryPlan& plan_;
   TaskId task_;
   /// The index in the plan of the first of `stages_`.
@@ -43,10 +47,29 @@ class WorkReuse {
   std::vector<Stage> stages_;
   std::vector<StageStatistics> statistics_;
   Pipeline task_pipeline_;
+  std::vector<PartialGroup> groups_;
 };
 
-/// Lets `store` see the entries that the other replicas have for `work`. May block. `store` may be
-/// null.
+/// Lets a store see the entries that the other replicas of one run have, in one round trip.
+class EntryLocator {
+ public:
+  /// `store` may be null. By default, it skips tasks whose input costs less than the round trip.
+  explicit EntryLocator(PartialStore* store, std::uint64_t min_input_bytes = kMebibyte)
+      : store_(store), min_input_bytes_(min_input_bytes) {}
+
+  void add_work(const QueryPlan& plan, const Work& work);
+  /// May block.
+  void locate_entries();
+
+ private:
+  PartialStore* store_;
+  std::uint64_t min_input_bytes_;
+  std::vector<PartialGroup> groups_;
+  std::shared_ptr<const Dataset> dataset_;
+  SegmentPosition segment_;
+};
+
+/// Runs an EntryLocator for a single unit of work.
 void locate_work_entries(const QueryPlan& plan, const Work& work, PartialStore* store);
 
 /// Returns the regions of stream 0 that `work` is expected to read. Never blocks. `store` may be
@@ -57,5 +80,9 @@ void locate_work_entries(const QueryPlan& plan, const Work& work, PartialStore* 
 /// Returns the share of the input of `work` that entries are expected to replace. Never blocks.
 [[nodiscard]] double get_cached_fraction(const QueryPlan& plan, const Work& work,
                                          PartialStore& store);
+
+/// Estimates the statistic `cached_bytes` from a sample of the tasks. Blocks for their replicas.
+/// `store` may be null.
+[[nodiscard]] std::uint64_t estimate_cached_bytes(const QueryPlan& plan, PartialStore* store);
 
 }  // namespace nearcut

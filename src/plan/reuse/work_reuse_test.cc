@@ -18,11 +18,12 @@ constexpr std::string_view kRegrid = R"({"name": "regrid", "resolution": 24})";
 /// A synthetic dataset at 3 degrees from 2020-01-01 on, which changes like a stored one.
 class ChangingDataset {
  public:
-  ChangingDataset(std::int64_t day_count, BlockShape segment_shape)
+  ChangingDataset(std::int64_t day_count, BlockShape segment_shape,
+                  BlockShape chunk_shape = {1, 5, 10})
       : dataset_(*make_catalog(kMaxDayCount, 3, segment_shape).resolve_dataset("sst", {}).value()),
         all_days_(*dataset_.grid.time) {
     dataset_.uuid = "uuid";
-    dataset_.layout.chunk_shape = {1, 5, 10};
+    dataset_.layout.chunk_shape = chunk_shape;
     all_days_.lower_bounds = all_days_.upper_bounds = all_days_.values;
     for (std::int64_t day = 0; day < kMaxDayCount; ++day) {
       set_duration(day, 24);
@@ -298,6 +299,24 @@ TEST_F(WorkReuseTest, AnyReductionServesItsRepetition) {
   ASSERT_GT(run_with_store(*plan, *store_), 0);
 
   EXPECT_EQ(run_with_store(*plan, *store_), 0);
+}
+
+TEST_F(WorkReuseTest, BaselineIsReadOnce) {
+  // The fields of so short a baseline pay only if the box is a small part of a chunk.
+  dataset_ = ChangingDataset(kMaxDayCount, {32, 30, 60}, {1, 30, 60});
+  const std::string area = R"(, "lat": [-12, 0], "lon": [-150, -120])";
+  for (const std::string_view filter : {"anomaly", "marine_heatwave"}) {
+    const std::string chain =
+        fmt::format(R"({{"name": "{}", "baseline": ["2020", "2021"]}})", filter);
+    const std::int64_t first_count =
+        count_read_rows(dataset_.format_days({735, 750}) + area, {chain});
+
+    const std::int64_t count = count_read_rows(dataset_.format_days({740, 755}) + area, {chain});
+
+    // A heatwave also reads the 86 days before, and the query's own days end its input.
+    EXPECT_EQ(count, 4 * (filter == "anomaly" ? 15 : 15 + 86));
+    EXPECT_GT(first_count, 3 * count);
+  }
 }
 
 TEST_F(WorkReuseTest, QueryWithoutCacheNeitherReadsNorWritesEntries) {
