@@ -118,7 +118,9 @@ def format_inventory_nodes(role: str, address: str, node_settings: Sequence[Sett
 
 @contextlib.contextmanager
 def start_networked_cluster(
-    storage_settings: Sequence[Settings], compute_settings: Sequence[Settings]
+    storage_settings: Sequence[Settings],
+    compute_settings: Sequence[Settings],
+    metadata_count: int = 3,
 ) -> Iterator[DeployedCluster]:
     """Runs a node for each element of the arguments, with one host for each role.
 
@@ -129,7 +131,7 @@ def start_networked_cluster(
         root = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="nearcut-")))
         cluster = DeployedCluster(root, cleanup)
         cluster.install_files(
-            format_inventory_nodes("metadata", METADATA_ADDRESS, [{}] * 3)
+            format_inventory_nodes("metadata", METADATA_ADDRESS, [{}] * metadata_count)
             + format_inventory_nodes("storage", STORAGE_ADDRESS, storage_settings)
             + format_inventory_nodes("compute", COMPUTE_ADDRESS, compute_settings)
         )

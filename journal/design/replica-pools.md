@@ -58,3 +58,16 @@ disk has failed then, it keeps the earlier figure, because otherwise a restart b
 
 The earlier levelling visited all slots once per load level, and unequal weights have up to one level per node and group. It now takes slots from a heap
 of the fullest nodes, and tries each once.
+
+One call of the balancer for 1,000 nodes, in CPU milliseconds of one run on a busy 32-core machine. The controller calls it twice a second.
+
+| Case | First map | Unchanged map | A twentieth of the nodes lost | Record |
+|---|---|---|---|---|
+| 20 racks, earlier balancer | 425 | 10 | 42 | 110 kB |
+| 20 racks | 250 | 15 | 43 | 110 kB |
+| 20 racks, with three replicas | 229 + 341 | 42 | 85 | 246 kB |
+| 20 racks, disks of 1:4 | 107 | 5 | 11 | 110 kB |
+| Two racks of 6:4, earlier balancer | 3,098 | 2,459 | 1,863 | 110 kB |
+| Two racks of 6:4 | 327 | 126 | 155 | 110 kB |
+
+With equal disks in 20 racks, every node gets exactly 20 groups of the first pool and 30 of the second.

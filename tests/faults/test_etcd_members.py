@@ -124,6 +124,23 @@ def test_member_catches_up_without_an_operator(cluster, disk_state):
     assert list_user_names(cluster) == ["alice", "bob"]
 
 
+def test_five_members_survive_two_lost_disks():
+    with start_networked_cluster([{}] * 2, [{}], metadata_count=5) as cluster:
+        first, second, *others = list_members_with_leader_first(cluster)
+        with lose_writes(cluster, first, "stale"), lose_writes(cluster, second, "empty"):
+            cluster.run("user", "add", "alice")
+        cluster.run("user", "add", "bob")
+
+        cluster.start_unit(first)
+        cluster.start_unit(second)
+
+        cluster.wait_until_healthy()
+        for member in others[:2]:
+            cluster.kill_node(member)
+        cluster.run("user", "add", "carol")
+        assert list_user_names(cluster) == ["alice", "bob", "carol"]
+
+
 @pytest.mark.parametrize("disk_state", ["current", "empty", "torn"])
 def test_storage_nodes_admit_a_member_while_another_is_down(cluster, disk_state):
     survivor, member, failed_member = list_members_with_leader_first(cluster)
