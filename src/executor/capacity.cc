@@ -349,7 +349,14 @@ AdmissionCapacity compute_large_query_capacity(const NodeConfig& config,
   return {
       std::min(compute_share(config.query_slots), max_slot_count),
       std::min(compute_share(config.query_queue_length), max_slot_count * kQueueLengthPerSlot),
-      std::clamp<std::int64_t>(max_slot_count / kSlotsPerBackfillSlot, 1, kMaxBackfillSlotCount)};
+      std::clamp<std::int64_t>(max_slot_count / kSlotsPerBackfillSlot, 1, kMaxBackfillSlotCount),
+      // The other half of that memory lets fast clients have several frames in flight.
+      (max_slot_count - std::min(max_slot_count, config.query_slots)) / 2};
+}
+
+std::int64_t compute_max_large_job_count(const NodeConfig& config) {
+  const AdmissionCapacity capacity = compute_large_query_capacity(config, /*gateway_count=*/1);
+  return capacity.slot_count + capacity.client_bound_count;
 }
 
 std::vector<NodeId> list_node_ids(const Membership& membership, NodeRole role) {

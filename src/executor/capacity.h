@@ -73,6 +73,9 @@ struct MemoryDemand {
 [[nodiscard]] AdmissionCapacity compute_large_query_capacity(const NodeConfig& config,
                                                              std::int64_t gateway_count);
 
+/// Returns the most large jobs and partitions that one gateway coordinates.
+[[nodiscard]] std::int64_t compute_max_large_job_count(const NodeConfig& config);
+
 /// Sorted. Includes nodes that are down.
 [[nodiscard]] std::vector<NodeId> list_node_ids(const Membership& membership, NodeRole role);
 

@@ -17,17 +17,17 @@ constexpr std::size_t kWorkSlotsPerDisk = 2;
 SchedulerOptions make_scheduler_options(const NodeContext& context) {
   const QueryPools pools = compute_query_pools(context.self);
   const std::size_t disk_count = context.config.data_directories.size();
-  return {.node_id = context.self.id,
-          .cpu_permit_count = static_cast<std::size_t>(context.config.worker_threads),
-          .work_slot_count = context.config.worker_threads + kWorkSlotsPerDisk * disk_count,
-          .disk_count = disk_count,
-          .work_pool_bytes = pools.work_bytes,
-          .combine_pool_bytes = pools.combine_bytes,
-          .checkpoint_pool_bytes = pools.checkpoint_bytes,
-          .result_pool_bytes = pools.result_bytes,
-          .max_large_job_count = static_cast<std::size_t>(
-              compute_large_query_capacity(context.config, /*gateway_count=*/1).slot_count),
-          .unreadable_timeout = context.config.unreadable_timeout};
+  return {
+      .node_id = context.self.id,
+      .cpu_permit_count = static_cast<std::size_t>(context.config.worker_threads),
+      .work_slot_count = context.config.worker_threads + kWorkSlotsPerDisk * disk_count,
+      .disk_count = disk_count,
+      .work_pool_bytes = pools.work_bytes,
+      .combine_pool_bytes = pools.combine_bytes,
+      .checkpoint_pool_bytes = pools.checkpoint_bytes,
+      .result_pool_bytes = pools.result_bytes,
+      .max_large_job_count = static_cast<std::size_t>(compute_max_large_job_count(context.config)),
+      .unreadable_timeout = context.config.unreadable_timeout};
 }
 
 /// A storage node coordinates no jobs, and its sample_link() needs the network thread.

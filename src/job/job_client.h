@@ -19,6 +19,8 @@ class JobClient {
   /// Returns true if the request's cursor only pins versions, so that the job has never waited and
   /// gets no precedence in the queue.
   [[nodiscard]] virtual bool is_new_job() const { return false; }
+  /// Returns true if the result stays in the cluster.
+  [[nodiscard]] virtual bool is_detached() const { return false; }
 
   /// Replaces the reservation. A larger size releases the old one first, and then waits until
   /// `check_interruption` fails. Returns ErrorCode::resource_exhausted if `byte_count` can never

@@ -10,6 +10,7 @@
 #include "executor/exceptions.h"
 #include "executor/node_scheduler.h"
 #include "executor/unreadable_segments.h"
+#include "job/client_wait_meter.h"
 #include "job/job_records.h"
 #include "job/partitioning.h"
 #include "job/plan_description.h"
@@ -32,6 +33,8 @@ constexpr std::chrono::seconds kMinRetainedRunTime{1};
 /// A partition's request can overtake its job's first lease.
 constexpr std::chrono::seconds kLeaseArrivalTimeout{1};
 constexpr std::chrono::milliseconds kLeasePollInterval{2};
+/// A partitioned job is client-bound if no gateway has reported a working partition for this long.
+constexpr std::chrono::seconds kPartitionWorkTimeout = 2 * kLeaseRenewalInterval;
 constexpr std::size_t kMaxMergedConnectionCount = 200;
 
 /// Covers the copies of `cursor` in the request, the coordinator and the sink.
@@ -127,6 +130,7 @@ class JobRunner {
     }
     admission_.reset();
     if (has_slot_ && request_.partition_index) {
+      set_client_bound(false);
       services_.partition_slots.release_slot(lease_);
     }
     publish_report();
@@ -210,11 +214,25 @@ class JobRunner {
     }
     lease_renewal_time_ = now + kLeaseRenewalInterval;
     services_.renew_lease(lease_);
-    if (now - std::max(run_start_time_, slots.get_activity_time(lease_)) > kLeaseDuration) {
+    const PartitionSlots::Activity activity = slots.get_activity(lease_);
+    set_client_bound(activity.run_time - std::max(run_start_time_, activity.work_time) >=
+                     kPartitionWorkTimeout);
+    if (now - std::max(run_start_time_, activity.run_time) > kLeaseDuration) {
       return make_error(ErrorCode::unavailable, "no partition of job '{}' has run for {} s",
                         report_.key.job_id, kLeaseDuration.count());
     }
     return {};
+  }
+
+  /// A large job that waits for its client leaves its slot.
+  void set_client_bound(bool is_client_bound) {
+    const bool has_changed = std::exchange(is_client_bound_, is_client_bound) != is_client_bound;
+    if (request_.partition_index && has_changed) {
+      services_.partition_slots.add_client_bound_partitions(lease_, is_client_bound ? 1 : -1);
+    } else if (admission_ && (has_changed || is_client_bound)) {
+      // The gateway may have had no room at the previous call.
+      admission_->set_client_bound(is_client_bound);
+    }
   }
 
   tl::unexpected<Error> make_lease_error() const {
@@ -337,8 +355,12 @@ class JobRunner {
     job_.reset();
     NEARCUT_RETURN_IF_ERROR(client_.release_memory());
     if (!has_slot_) {
-      NEARCUT_RETURN_IF_ERROR(send_heartbeat());
+      // A small query rarely waits until its next heartbeat.
+      NEARCUT_RETURN_IF_ERROR(report_.is_large ? send_heartbeat() : Status());
       NEARCUT_RETURN_IF_ERROR(wait_for_event());
+      if (!client_.is_connected()) {
+        return make_error(ErrorCode::cancelled, "the client left while the query was queued");
+      }
     }
     while (true) {
       queued_seconds_ = get_elapsed_seconds();
@@ -429,7 +451,9 @@ class JobRunner {
         return apply_outcome(std::move(*outcome));
       }
       Block& frame = std::get<Block>(event);
+      const Clock::time_point wait_start_time = Clock::now();
       NEARCUT_RETURN_IF_ERROR(sink_.accept_frame(frame.get_bytes()));
+      client_wait_meter_.add_wait(wait_start_time, Clock::now());
       result_bytes_ += get_frame_value_bytes(frame.get_bytes());
       services_.delivered_bytes += frame.size();
       frame = {};
@@ -468,6 +492,9 @@ class JobRunner {
   Status send_heartbeat() {
     if (coordinator_id_ != 0) {
       statistics_ = services_.scheduler.get_job_statistics(coordinator_id_);
+      const Clock::time_point now = Clock::now();
+      client_wait_meter_.add_wait(now, now);
+      set_client_bound(client_wait_meter_.is_client_bound() && !client_.is_detached());
     } else if (!report_.has_partitions) {
       retain_earlier_work();
     }
@@ -555,6 +582,8 @@ class JobRunner {
   bool has_sent_description_ = false;
   std::optional<AdmissionService::Registration> admission_;
   bool has_slot_ = false;
+  ClientWaitMeter client_wait_meter_{start_time_};
+  bool is_client_bound_ = false;
   /// Is set if the job is divided, and this request is not for a partition.
   std::optional<Cursor> partitioned_cursor_;
   JobLease lease_;

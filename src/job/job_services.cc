@@ -20,9 +20,8 @@ void send_to_other_gateways(NodeContext& context, MessageType type, const std::s
   }
 }
 
-Result<JobLease> parse_lease(const IncomingMessage& message) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto lease, parse_header<query_wire::JobLease>(message));
-  return JobLease{{lease.user_name(), lease.job_id()}, lease.plan_digest()};
+JobLease decode_lease(const query_wire::JobLease& message) {
+  return {{message.user_name(), message.job_id()}, message.plan_digest()};
 }
 
 }  // namespace
@@ -49,14 +48,18 @@ JobServices::JobServices(NodeContext& context, PlanService& plans, NodeScheduler
     }
   });
   context.transport.set_handler(kRenewLease, [this](const IncomingMessage& message) {
-    if (const auto lease = parse_lease(message);
+    auto report = parse_header<query_wire::JobLease>(message);
+    if (const auto lease = report.map(decode_lease);
         lease && partition_slots.renew_lease(*lease, /*is_local=*/false, Clock::now())) {
-      this->context.transport.send(message.sender, {kReportPartitions, message.header});
+      report->set_is_client_bound(partition_slots.is_client_bound(*lease));
+      this->context.transport.send(message.sender,
+                                   {kReportPartitions, report->SerializeAsString()});
     }
   });
   context.transport.set_handler(kReportPartitions, [this](const IncomingMessage& message) {
-    if (const auto lease = parse_lease(message)) {
-      partition_slots.record_activity(*lease, Clock::now());
+    if (const auto report = parse_header<query_wire::JobLease>(message)) {
+      partition_slots.record_activity(decode_lease(*report), report->is_client_bound(),
+                                      Clock::now());
     }
   });
   serve_job_records(*this);
@@ -85,7 +88,7 @@ void JobServices::complete_job(const JobKey& key) {
 
 void JobServices::renew_lease(const JobLease& lease) {
   if (partition_slots.renew_lease(lease, /*is_local=*/true, Clock::now())) {
-    partition_slots.record_activity(lease, Clock::now());
+    partition_slots.record_activity(lease, partition_slots.is_client_bound(lease), Clock::now());
   }
   query_wire::JobLease message;
   message.set_user_name(lease.key.user_name);

@@ -22,17 +22,31 @@ bool PartitionSlots::has_lease(const JobLease& lease, Time now) const {
   return entry != jobs_.end() && now < entry->second.expiry_time;
 }
 
-void PartitionSlots::record_activity(const JobLease& lease, Time now) {
+void PartitionSlots::add_client_bound_partitions(const JobLease& lease,
+                                                 std::int64_t partition_count) {
+  const std::scoped_lock lock(mutex_);
+  jobs_.at(lease).client_bound_count += partition_count;
+}
+
+bool PartitionSlots::is_client_bound(const JobLease& lease) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = jobs_.find(lease);
+  return entry != jobs_.end() &&
+         entry->second.client_bound_count >= std::max<std::int64_t>(entry->second.running_count, 1);
+}
+
+void PartitionSlots::record_activity(const JobLease& lease, bool is_client_bound, Time now) {
   const std::scoped_lock lock(mutex_);
   if (const auto entry = jobs_.find(lease); entry != jobs_.end()) {
-    entry->second.activity_time = now;
+    Activity& activity = entry->second.activity;
+    activity = {.run_time = now, .work_time = is_client_bound ? activity.work_time : now};
   }
 }
 
-PartitionSlots::Time PartitionSlots::get_activity_time(const JobLease& lease) const {
+PartitionSlots::Activity PartitionSlots::get_activity(const JobLease& lease) const {
   const std::scoped_lock lock(mutex_);
   const auto entry = jobs_.find(lease);
-  return entry != jobs_.end() ? entry->second.activity_time : Time();
+  return entry != jobs_.end() ? entry->second.activity : Activity();
 }
 
 bool PartitionSlots::try_acquire_slot(const JobLease& lease, std::int64_t spare_slot_count,

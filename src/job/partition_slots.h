@@ -30,14 +30,25 @@ class PartitionSlots {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
+  struct Activity {
+    Time run_time;
+    Time work_time;
+  };
+
   /// `is_local` states that the job's slot is on this gateway. Returns whether partitions of the
   /// job have run here since the previous renewal.
   bool renew_lease(const JobLease& lease, bool is_local, Time now);
   [[nodiscard]] bool has_lease(const JobLease& lease, Time now) const;
 
-  /// On the gateway of the job's slot, these keep the last time that any gateway ran a partition.
-  void record_activity(const JobLease& lease, Time now);
-  [[nodiscard]] Time get_activity_time(const JobLease& lease) const;
+  /// Changes the number of the job's partitions on this gateway that wait for their client.
+  void add_client_bound_partitions(const JobLease& lease, std::int64_t partition_count);
+  /// Returns true if the job has partitions on this gateway, and all wait for their client.
+  [[nodiscard]] bool is_client_bound(const JobLease& lease) const;
+
+  /// On the gateway of the job's slot, these keep the last time that any gateway ran a partition,
+  /// and one that did not wait for its client.
+  void record_activity(const JobLease& lease, bool is_client_bound, Time now);
+  [[nodiscard]] Activity get_activity(const JobLease& lease) const;
 
   /// Each success needs one call of release_slot().
   [[nodiscard]] bool try_acquire_slot(const JobLease& lease, std::int64_t spare_slot_count,
@@ -47,10 +58,11 @@ class PartitionSlots {
  private:
   struct Job {
     Time expiry_time;
-    Time activity_time;
+    Activity activity;
     bool is_local = false;
     bool has_ended_partition = false;
     std::int64_t running_count = 0;
+    std::int64_t client_bound_count = 0;
   };
 
   mutable std::mutex mutex_;

@@ -103,6 +103,8 @@ void QueryService::add_admission_metrics(const std::string& size_class,
 void QueryService::add_gateway_metrics() {
   add_admission_metrics("small", gateway_->small_admission);
   add_admission_metrics("large", gateway_->large_admission);
+  add_gauge("large_client_bound", "Large queries that wait for their clients without a slot.",
+            [this] { return gateway_->large_admission.get_load().client_bound_count; });
   add_gauge("link_bytes_per_second", "The measured rate from storage to compute nodes, or 0.",
             [this] { return scheduler_.get_metrics().link.bytes_per_second.value_or(0); });
   MetricsRegistry& metrics = context_.metrics;

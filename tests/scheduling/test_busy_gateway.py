@@ -42,6 +42,12 @@ def count_queued_jobs(gateway):
     return sum(job["state"] == "queued" for job in jobs)
 
 
+def count_compute_node_jobs(cluster):
+    nodes = json.loads(cluster.run("cluster", "status", "--json", check=False).stdout)["nodes"]
+    (gauges,) = (node["query"] for node in nodes if "large_slots" in node.get("query", {}))
+    return gauges["participating_jobs"]
+
+
 def start_queries_until_one_waits(gateway, make_query):
     """Returns the streams of the running queries and of the queued one."""
     streams = []
@@ -63,6 +69,8 @@ def test_moved_query_waits_for_memory(cluster, make_query):
     stream = first.stream()
     first_buffer = next(stream)
     cluster.kill_node(cluster.get_nodes("compute")[0])
+    # The other gateway may have run tasks of that job. Their plan would free memory later.
+    wait_until(lambda: count_compute_node_jobs(cluster) == 0, "the gateway has dropped the job")
     stalled_streams = start_queries_until_one_waits(gateways[1], make_query)
 
     with ThreadPoolExecutor(1) as executor:
@@ -79,10 +87,14 @@ def test_moved_query_waits_for_memory(cluster, make_query):
 
 def test_query_without_job_id_survives_brief_silence_of_all_storage_nodes(cluster):
     gateway = list_gateway_clients(cluster)[0]
-    query = {**QUERY, "filters": [{"name": "decode", "placement": "storage"}]}
+    # Sockets can buffer 32 MiB, so the unread part of the result must be much larger.
+    day_count = 3 * DAY_COUNT
+    options = ["--days", day_count, "--resolution=0.25", "--segment-shape=4,90,360"]
+    cluster.run("generate", "long", *options)
+    query = {**QUERY, "dataset": "long", "filters": [{"name": "decode", "placement": "storage"}]}
     without_id, with_id = gateway.start_query(query), gateway.start_query(query, "movable")
     # After a quarter of the result, both storage nodes take part in each job.
-    for stream in (without_id, with_id) * 32:
+    for stream in (without_id, with_id) * 2 * day_count:
         stream.skip_to_frame("buffer")
     first_node, second_node = cluster.get_nodes("storage")
 
@@ -90,4 +102,4 @@ def test_query_without_job_id_survives_brief_silence_of_all_storage_nodes(cluste
         failure = json.loads(with_id.skip_to_frame("failure"))
 
     assert "cannot reach several other nodes" in failure["error"]["message"]
-    assert without_id.read_statistics()["result_bytes"] == DAY_COUNT * 720 * 1440 * 4
+    assert without_id.read_statistics()["result_bytes"] == day_count * 720 * 1440 * 4
