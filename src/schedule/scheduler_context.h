@@ -34,6 +34,12 @@ using ExecutionId = std::uint64_t;
 inline constexpr std::size_t kMaxQueuedCount = 16;
 /// A lower StartExecution::placement_rank is that of a task's first node.
 inline constexpr std::uint32_t kMinMovedRank = 2;
+
+/// Returns the size by which nodes rank a job, which is positive.
+[[nodiscard]] inline double compute_remaining_bytes(const ChainProfile& profile,
+                                                    double completed_fraction) {
+  return std::max(1.0, profile.input_bytes * (1 - completed_fraction));
+}
 /// The frames that each end of a stream buffers at most.
 inline constexpr std::size_t kStreamWindowBytes = 3 * kMaxFrameBytes;
 /// The least credit that a frame uses, which bounds the number of frames in a window.

@@ -110,6 +110,12 @@ void Coordinator::handle_tick() {
       drop_session(session);
     }
   }
+  if (job_.sessions.is_batched() && job_.node.scan_job_count > 1) {
+    job_.sessions.set_completed_fraction(
+        (static_cast<double>(job_.statistics.completed_segment_count) +
+         segments_.get_partial_progress()) /
+        static_cast<double>(job_.description.get_segment_count()));
+  }
   job_.sessions.handle_tick();
   job_.pending_measurements.remove_expired_tasks(job_.node.now);
   job_.link.set_client_limited(job_.results.is_client_limited());

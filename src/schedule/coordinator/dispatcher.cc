@@ -538,12 +538,16 @@ void Dispatcher::rebalance_tasks() {
 
 bool Dispatcher::would_read_sooner(const Session& node, const Execution& execution) const {
   const Session& current = *execution.route.node;
-  const double job_bytes = job_.description.get_chain_profile().input_bytes;
-  return node.queued_count == 0 && node.peer->leading_job_bytes > job_bytes &&
+  // The nodes know this job's progress with a delay.
+  constexpr double kMinSizeRatio = 1.1;
+  const double job_bytes = compute_remaining_bytes(job_.description.get_chain_profile(),
+                                                   job_.sessions.get_completed_fraction());
+  return node.queued_count == 0 && node.peer->leading_job_bytes > kMinSizeRatio * job_bytes &&
          !node.peer->should_avoid() && !execution.is_prefetched &&
          execution.route.placement_rank <= kMinMovedRank && shares_scans_on(current) &&
          current.peer->leading_job_bytes > 0 &&
-         (current.peer->leading_job_bytes < job_bytes || current.queued_count > kMaxLoadingCount);
+         (kMinSizeRatio * current.peer->leading_job_bytes < job_bytes ||
+          current.queued_count > kMaxLoadingCount);
 }
 
 void Dispatcher::move_queued_task(Task& task, const Execution& execution) {

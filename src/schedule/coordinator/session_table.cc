@@ -150,6 +150,7 @@ void SessionTable::send_commands(Session& session) {
   envelope.set_coordinator_id(request_.coordinator_id);
   session.commands.move_message_to(*envelope.mutable_commands());
   envelope.mutable_commands()->set_session_id(session.session_id);
+  envelope.mutable_commands()->set_completed_fraction(static_cast<float>(completed_fraction_));
   session.send_time = context_.now;
   session.unsent_task_count = 0;
   context_.send_envelope(session.node_id, std::move(envelope));

@@ -89,6 +89,9 @@ class SessionTable {
 
   /// Keeps open sessions alive, and reopens closed ones to learn what their nodes still hold.
   void handle_tick();
+  /// See wire::Commands::completed_fraction.
+  [[nodiscard]] double get_completed_fraction() const { return completed_fraction_; }
+  void set_completed_fraction(double fraction) { completed_fraction_ = fraction; }
   void flush();
 
  private:
@@ -100,6 +103,7 @@ class SessionTable {
   std::map<std::string, Session> sessions_;
   std::vector<Session*> unflushed_sessions_;
   std::uint64_t last_session_id_ = 0;
+  double completed_fraction_ = 0;
 };
 
 }  // namespace nearcut::schedule

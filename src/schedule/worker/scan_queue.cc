@@ -52,8 +52,10 @@ double estimate_partial_bytes(const JobDescription& job, std::int64_t segment_id
 
 /// The response ratio: short jobs finish early, and none waits forever.
 double compute_score(const WorkerJob& job, Time now) {
-  return (kInitialJobAge + now - job.group->start_time).count() / job.get_profile().input_bytes;
+  return (kInitialJobAge + now - job.group->start_time).count() / job.get_remaining_bytes();
 }
+
+bool may_start_scan(const WorkerExecution* member) { return member->get_job().may_start_scan; }
 
 void charge_job(WorkerJob& job, double slot_count, Time now) {
   job.group->slots.add_slots(slot_count, now);
@@ -175,7 +177,8 @@ WorkerExecution* ScanQueue::select_scan() {
   std::size_t offered_count = 0;
   // The scans of ineligible jobs may be what prevents further prefetches.
   const bool requires_load =
-      is_prefetch_enabled_ && !(running_prefetches_.empty() && has_enough_prefetches());
+      is_prefetch_enabled_ &&
+      (!running_prefetches_.empty() || !has_enough_prefetches() || has_eligible_loaded_scan());
   if (requires_load && loaded_count_ == 0) {
     return nullptr;
   }
@@ -190,9 +193,7 @@ WorkerExecution* ScanQueue::select_scan() {
       if (!may_offer && (ready != nullptr || !tile->is_offered())) {
         break;
       }
-      const auto member = std::ranges::find_if(scan.members, [](const WorkerExecution* entry) {
-        return entry->get_job().may_start_scan;
-      });
+      const auto member = std::ranges::find_if(scan.members, may_start_scan);
       if (member == scan.members.end()) {
         continue;
       }
@@ -298,7 +299,7 @@ void ScanQueue::handle_tick() {
       leader = std::max(leader, find_leading_job(tile));
     }
   }
-  leading_job_bytes_ = leader.input_bytes;
+  leading_job_bytes_ = leader.remaining_bytes;
 }
 
 void ScanQueue::add_job(WorkerJob& job) {
@@ -342,7 +343,7 @@ ScanQueue::LeadingJob ScanQueue::find_leading_job(const Tile& tile) const {
     const auto scan = tile.scans_by_time.lower_bound(profile.scan_box.first[0]);
     if (must_finish_tile ||
         (scan != tile.scans_by_time.end() && scan->first <= profile.scan_box.last[0])) {
-      leader = std::max(leader, {compute_score(*job, context_.now), profile.input_bytes});
+      leader = std::max(leader, {compute_score(*job, context_.now), job->get_remaining_bytes()});
     }
   }
   return leader;
@@ -381,13 +382,22 @@ std::vector<ScanQueue::Tile*> ScanQueue::sort_tiles() {
   return {tiles.begin(), tiles.end()};
 }
 
+bool ScanQueue::has_eligible_loaded_scan() const {
+  return std::ranges::any_of(std::views::values(tiles_), [](const Tile& tile) {
+    return std::ranges::any_of(std::views::values(tile.scans_by_time), [](const Scan& scan) {
+      return scan.is_loaded && std::ranges::any_of(scan.members, may_start_scan);
+    });
+  });
+}
+
 bool ScanQueue::has_enough_prefetches() const {
   const SchedulerOptions& options = context_.options;
   const std::size_t max_count_per_disk =
       cached_prefetch_count_ < kMaxCachedPrefetchCount ? kPrefetchedScansPerDisk : 1;
-  // Running work waits if its input was evicted, which more prefetches would make worse.
+  // Running work waits if its input was evicted, which more prefetches would make worse. Without
+  // any prefetch, the next scans would start to wait too.
   if (const std::size_t waiter_count = context_.host.get_disk_waiter_count();
-      waiter_count > 0 &&
+      waiter_count > 0 && prefetched_count_ > 0 &&
       prefetched_count_ + waiter_count >= kRunningPrefetchesPerDisk * options.disk_count) {
     return true;
   }

@@ -16,7 +16,7 @@ namespace nearcut::schedule {
 /// Their coordinators then open the result segments that need it, which takes combiner memory until
 /// all their tasks have run. The queue therefore finishes a tile before it offers the next, and
 /// ranks tiles only by what all nodes know: the boxes, sizes and ages of the jobs. On a large
-/// cluster, a node has no rest of a tile to finish, and serves the shortest job first.
+/// cluster, a node has no rest of a tile to finish, and first serves the job that lacks the least.
 class ScanQueue {
  public:
   explicit ScanQueue(const SchedulerContext& context) : context_(context) {}
@@ -85,7 +85,7 @@ class ScanQueue {
   /// The job that determines the rank of a tile. The others share its reads.
   struct LeadingJob {
     double score = 0;
-    double input_bytes = std::numeric_limits<double>::infinity();
+    double remaining_bytes = std::numeric_limits<double>::infinity();
 
     auto operator<=>(const LeadingJob&) const = default;
   };
@@ -114,6 +114,7 @@ class ScanQueue {
   /// whose score far exceeds those of the offered ones becomes the oldest. Scattered tiles are
   /// sorted by their LeadingJob alone (journal/design/job-order.md).
   [[nodiscard]] std::vector<Tile*> sort_tiles();
+  [[nodiscard]] bool has_eligible_loaded_scan() const;
   [[nodiscard]] bool has_enough_prefetches() const;
   /// Returns nullptr if enough scans are prefetched, or if the next ones await answers.
   [[nodiscard]] Scan* select_prefetch();

@@ -67,6 +67,7 @@ void Worker::handle_commands(const std::string& node_id, CoordinatorId coordinat
     suspend_session(*job);
   } else if (is_open) {
     job->contact_time = context_.now;
+    job->completed_fraction = commands.completed_fraction();
     for (const wire::Command& command : commands.commands()) {
       submit_command(job, command);
     }

@@ -98,6 +98,8 @@ struct WorkerJob {
   std::deque<WorkerExecution*> queued_executions;
   /// The number of scans that the node had started when the job was last served.
   std::uint64_t last_scan_index = 0;
+  /// Commands::completed_fraction.
+  double completed_fraction = 0;
   bool may_start_scan = false;
   /// True once the session has had an execution with a scan key.
   bool has_scans = false;
@@ -114,6 +116,9 @@ struct WorkerJob {
 
   [[nodiscard]] bool is_small() const { return identity->is_small; }
   [[nodiscard]] const ChainProfile& get_profile() const { return description->get_chain_profile(); }
+  [[nodiscard]] double get_remaining_bytes() const {
+    return compute_remaining_bytes(get_profile(), completed_fraction);
+  }
   [[nodiscard]] wire::Event& add_event(Urgency urgency = Urgency::immediate) {
     if (urgency == Urgency::immediate || !(is_batched || defers_reports)) {
       request_flush();
