@@ -46,6 +46,9 @@ struct FilterArguments {
   MergeAxes integrated_axes = {};
   /// The midpoint of the first step in the query's box, if the input also has those of a baseline.
   std::optional<double> first_box_midpoint;
+  /// The longitudes of the dataset, of which the input's are a range. Null if a filter changed
+  /// them.
+  const Axis* whole_longitudes = nullptr;
 };
 
 /// A null plan stands for a filter that would pass its input on unchanged.

@@ -78,7 +78,8 @@ std::shared_ptr<const Axis> follow_time_axis(const BoundFilter& filter,
 
 /// Returns a stage without a plan if `filter` needs none.
 Result<Stage> plan_stage(const BoundQuery& bound, const BoundFilter& filter, const Schema& schema,
-                         const DatasetResolver& resolve_dataset, const Axis& time_series) {
+                         const DatasetResolver& resolve_dataset, const Axis& time_series,
+                         const Axis* whole_longitudes) {
   Stage stage{.name = filter.name,
               .placement = filter.placement,
               .copy_count = filter.copy_count,
@@ -93,11 +94,11 @@ Result<Stage> plan_stage(const BoundQuery& bound, const BoundFilter& filter, con
   const BaselineExtension* extension = filter.baseline_extension.get();
   NEARCUT_ASSIGN_OR_RETURN(
       std::unique_ptr<FilterPlan> plan,
-      filter.logical.create_plan({*stage.input_schema, resolve_dataset, normal_form, selection_form,
-                                  filter.box, &time_series, filter.integrated_axes,
-                                  extension != nullptr
-                                      ? std::optional(extension->get_first_box_midpoint())
-                                      : std::nullopt}));
+      filter.logical.create_plan(
+          {*stage.input_schema, resolve_dataset, normal_form, selection_form, filter.box,
+           &time_series, filter.integrated_axes,
+           extension != nullptr ? std::optional(extension->get_first_box_midpoint()) : std::nullopt,
+           whole_longitudes}));
   if (plan) {
     std::vector<StreamVariable>& variables = plan->get_mutable_output_variables();
     NEARCUT_RETURN_IF_ERROR(check_variable_count(filter.name, variables.size()));
@@ -117,8 +118,11 @@ Status plan_stages(BoundQuery& bound, const Schema& source_schema,
   const Schema* schema = &source_schema;
   std::shared_ptr<const Axis> time_series = bound.inputs.front().dataset->grid.time;
   for (auto filter = bound.filters.begin(); filter != bound.filters.end(); ++filter) {
-    NEARCUT_ASSIGN_OR_RETURN(Stage stage,
-                             plan_stage(bound, *filter, *schema, resolve_dataset, *time_series));
+    const Axis* const whole_longitudes = schema->grid.lon == source_schema.grid.lon
+                                             ? bound.inputs.front().dataset->grid.lon.get()
+                                             : nullptr;
+    NEARCUT_ASSIGN_OR_RETURN(Stage stage, plan_stage(bound, *filter, *schema, resolve_dataset,
+                                                     *time_series, whole_longitudes));
     if (!stage.plan) {
       continue;
     }

@@ -19,14 +19,19 @@
 namespace nearcut {
 namespace {
 
+/// A job of few tasks is divided until they fit the work pool of a node of 64 MiB, if that is
+/// cheap.
+constexpr double kSmallWorkBytes = 7.5 * kMebibyte;
+constexpr double kSmallJobTaskCount = 1024;
 /// Work above these sizes is divided if that costs little repeated decompression.
 constexpr double kTargetWorkBytes = 10 * kMebibyte;
 constexpr double kTargetPeriodPartialBytes = 512 * kKibibyte;
 /// A partial of several periods may exceed that target if the task's input is this much larger.
 constexpr double kMinInputBytesPerPartialByte = 64;
 constexpr double kMaxCheapAmplification = 1.2;
-/// Work above these sizes is divided at any cost.
-constexpr double kMaxWorkBytes = 32 * kMebibyte;
+/// Work above these sizes is divided at any cost. The first fits the work pool of a node of 128
+/// MiB.
+constexpr double kMaxWorkBytes = 28 * kMebibyte;
 constexpr double kMaxPartialBytes = 4 * kMebibyte;
 /// Keeps one row of float64 values within a buffer and within a result frame.
 constexpr std::int64_t kMaxTileWidth = 4096;
@@ -444,7 +449,8 @@ bool has_large_period_partials(const QueryPlan& plan, const WorkSize& size) {
 bool exceeds_memory_target(const QueryPlan& plan, const WorkSize& size) {
   return size.get_fraction_of_limit() > 1 ||
          size.memory_bytes >
-             kTargetWorkBytes + static_cast<double>(get_external_memory_bytes(plan)) ||
+             (size.task_count < kSmallJobTaskCount ? kSmallWorkBytes : kTargetWorkBytes) +
+                 static_cast<double>(get_external_memory_bytes(plan)) ||
          has_large_period_partials(plan, size);
 }
 

@@ -58,7 +58,7 @@ void CompressedBand::Arrays::allocate(const ScanRequest& scan,
   bands.clear();
   for (const std::size_t index : scan_indices) {
     bands.emplace_back(get_variable(scan, index).stored_type, shape.lat,
-                       count_max_strips(scan, max_width), arena);
+                       count_max_strips(scan, max_width), max_width, arena);
   }
 }
 
@@ -204,6 +204,12 @@ void CompressedBand::accumulate_rows(std::size_t variable_index, std::span<const
                                      const RowSums& sums, bool is_continued) {
   const std::int64_t first_row = taps.empty() ? 0 : taps.front().source_index - first_index_;
   arrays_.bands[variable_index].accumulate_rows(first_row, taps, sums, is_continued);
+}
+
+bool CompressedBand::mask_rows(std::size_t variable_index, IndexRange lat, std::int32_t stored_zero,
+                               MaskedRows& rows) {
+  return arrays_.bands[variable_index].mask_rows(lat.begin - first_index_, lat.size(), stored_zero,
+                                                 rows);
 }
 
 }  // namespace nearcut

@@ -40,6 +40,8 @@ class CompressedBand final : public CompressedRows {
 
   void accumulate_rows(std::size_t variable_index, std::span<const Tap> taps, const RowSums& sums,
                        bool is_continued) override;
+  bool mask_rows(std::size_t variable_index, IndexRange lat, std::int32_t stored_zero,
+                 MaskedRows& rows) override;
 
  private:
   struct Arrays {

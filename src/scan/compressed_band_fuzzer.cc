@@ -78,7 +78,8 @@ void fuzz_band(BinaryDecoder input) {
                       static_cast<ChunkScope>(options >> (3 + 2 * index) & 3)});
   }
   const ChunkVisit visits[] = {{chunk_region, cells, 0, chunks}};
-  std::ignore = sum_band(scan, visits, TestTargets(cells.lat, cells.lon.size(), 0, options));
+  std::ignore = sum_band(scan, visits, TestTargets(cells.lat, cells.lon.size(), 0, options),
+                         /*masks_rows=*/(options & 128) != 0);
 }
 
 }  // namespace

@@ -37,8 +37,9 @@ class RandomBand {
             seed_};
   }
 
-  [[nodiscard]] Status sum_chunks(const TestTargets& targets) const {
-    return sum_band(make_band_scan(shape_, type_, packing_, is_masked_), visits_, targets);
+  [[nodiscard]] Status sum_chunks(const TestTargets& targets, bool masks_rows) const {
+    return sum_band(make_band_scan(shape_, type_, packing_, is_masked_), visits_, targets,
+                    masks_rows);
   }
 
   /// This is the definition of the arithmetic.
@@ -202,12 +203,14 @@ TEST(CompressedBandTest, SumsEveryFormOfChunkAsTheDefinitionDoes) {
     const RandomBand band(seed);
     const TestTargets expected = band.sum_cell_by_cell();
     for_each_simd_target([&] {
-      const TestTargets actual = band.make_targets();
+      for (const bool masks_rows : {false, true}) {
+        const TestTargets actual = band.make_targets();
 
-      get_value(band.sum_chunks(actual));
+        get_value(band.sum_chunks(actual, masks_rows));
 
-      EXPECT_TRUE(actual.arrays == expected.arrays);
-      EXPECT_EQ(actual.groups, expected.groups);
+        EXPECT_TRUE(actual.arrays == expected.arrays) << "masks_rows=" << masks_rows;
+        EXPECT_EQ(actual.groups, expected.groups);
+      }
     });
   }
 }
@@ -220,7 +223,7 @@ TEST(CompressedBandTest, RejectsMalformedFramesOrStaysWithinItsArrays) {
     for_each_simd_target([&] {
       const TestTargets targets = band.make_targets();
 
-      const Status status = band.sum_chunks(targets);
+      const Status status = band.sum_chunks(targets, /*masks_rows=*/seed % 2 == 0);
 
       EXPECT_TRUE(status || status.error().code == ErrorCode::data_loss);
       rejected_count += status ? 0 : 1;

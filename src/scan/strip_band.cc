@@ -6,6 +6,7 @@
 #include "scan/strip_sums.h"
 #include "storage/codec/difference_reader.h"
 #include "storage/codec/strip_dispatch.h"
+#include "storage/codec/strip_selection.h"
 
 #ifdef __x86_64__
 #include "scan/strip_sums_avx512.h"
@@ -296,11 +297,59 @@ class ChunkLoader {
   Bitmap validity_[2];
 };
 
+/// Sets `band.summed_strips` to the strips that occupy `rows`, after calling `clear_strip(strip)`
+/// for each that leaves them if `clears_strips`. Calls `read_strips()` unless there is none, which
+/// it returns.
+template <typename Clearer, typename Reader>
+bool read_occupied_strips(StripBand& band, IndexRange rows, bool clears_strips,
+                          const Clearer& clear_strip, const Reader& read_strips) {
+  Word any_strip = 0;
+  for (std::size_t word = 0; word * kStripsPerWord < band.strip_count; ++word) {
+    Word occupied = 0;
+    for (const Word row :
+         band.occupied_strips.subspan(word * band.word_stride + rows.begin, rows.size())) {
+      occupied |= row;
+    }
+    any_strip |= occupied;
+    visit_set_bits(clears_strips ? band.summed_strips[word] & ~occupied : 0,
+                   [&](int index) { clear_strip(band.strips[word * kStripsPerWord + index]); });
+    band.summed_strips[word] = occupied;
+  }
+  if (any_strip != 0) {
+    read_strips();
+  }
+  if (any_strip != 0 || std::cmp_less_equal(rows.begin, band.decoded_row_count)) {
+    band.decoded_row_count = std::max<std::size_t>(band.decoded_row_count, rows.end);
+  }
+  return any_strip != 0;
+}
+
+IndexRange make_range(std::size_t begin, std::size_t size) {
+  return {static_cast<std::int64_t>(begin), static_cast<std::int64_t>(begin + size)};
+}
+
+/// Writes `band.row_validity` with the strides of `rows`.
+void transpose_validity(const StripBand& band, const MaskedRows& rows) {
+  std::fill_n(band.row_validity.data(),
+              MaskedRows::count_bitmap_words(rows.row_stride, band.end_row), 0);
+  for (std::size_t first = 0, end = 1; first < band.strip_count; first = end++) {
+    while (end < band.strip_count &&
+           band.strips[end].column == band.strips[end - 1].column + std::int32_t{kStripWidth}) {
+      ++end;
+    }
+    copy_window_bits({band.strips[first].validity, band.word_stride},
+                     {make_range(0, band.end_row), make_range(0, (end - first) * kStripWidth)},
+                     {band.row_validity.data(), static_cast<std::int64_t>(rows.get_word_stride()),
+                      MaskedRows::kLeadingPadding + band.strips[first].column});
+  }
+}
+
 }  // namespace
 
-StripBand::StripBand(DataType type, std::size_t chunk_row_count, std::size_t max_strip_count,
-                     Arena& arena)
-    : bias(type == DataType::int16 ? 0x8000 : 0),
+StripBand::StripBand(DataType value_type, std::size_t chunk_row_count, std::size_t max_strip_count,
+                     std::int64_t max_width, Arena& arena)
+    : type(value_type),
+      bias(type == DataType::int16 ? 0x8000 : 0),
       row_count(chunk_row_count),
       word_stride(round_up(row_count, kVectorWordCount)),
       strips(arena.allocate_array<Strip>(max_strip_count)),
@@ -311,9 +360,12 @@ StripBand::StripBand(DataType type, std::size_t chunk_row_count, std::size_t max
       last_rows(arena.allocate_array<Cell>(2 * max_strip_count * kStripWidth)),
       cells(arena.allocate_array<Cell>(max_strip_count * get_max_strip_cells(row_count))),
       summed_strips(
-          arena.allocate_array<Word>(divide_rounding_up(max_strip_count, kStripsPerWord))) {}
+          arena.allocate_array<Word>(divide_rounding_up(max_strip_count, kStripsPerWord))),
+      row_validity(arena.allocate_array<std::uint64_t>(MaskedRows::count_bitmap_words(
+          get_row_stride(max_width) + MaskedRows::kMaxRowPadding, row_count))) {}
 
 bool StripBand::add_chunk(const BandChunk& chunk) {
+  end_row = chunk.window.rows.end;
   return strip_count + chunk.window.get_strip_count() <= strips.size() &&
          call_with_kernels([&]<typename Kernels>(Kernels) {
            return ChunkLoader<Kernels>(chunk, *this).add_chunk();
@@ -340,25 +392,35 @@ void StripBand::accumulate_rows(std::size_t first_row, std::span<const Tap> taps
     } else if (!is_continued) {
       clear_row_sums(sums);
     }
-    Word any_strip = 0;
-    for (std::size_t word = 0; word * kStripsPerWord < strip_count; ++word) {
-      Word occupied = 0;
-      for (const Word row : occupied_strips.subspan(word * word_stride + first_row, taps.size())) {
-        occupied |= row;
+    return read_occupied_strips(
+        *this, make_range(first_row, taps.size()), replaces_strips,
+        [&](const Strip& strip) { clear_strip(kernels, rows, strip); },
+        [&] { sum_rows(kernels, rows); });
+  });
+}
+
+bool StripBand::mask_rows(std::size_t first_row, std::size_t masked_count, std::int32_t stored_zero,
+                          MaskedRows& rows) {
+  if (strip_count == 0) {
+    return false;
+  }
+  const std::size_t stale_count =
+      std::exchange(max_masked_count, std::max(max_masked_count, masked_count));
+  if (stale_count == 0) {
+    rows.clear_cells(type, stored_zero);
+    transpose_validity(*this, rows);
+  }
+  rows.validity = &row_validity[MaskedRows::kLeadingPadding / kCellsPerValidityWord +
+                                first_row * rows.get_word_stride()];
+  return call_with_kernels([&]<typename Kernels>(Kernels kernels) {
+    const auto clear_cells = [&, zero = rows.zero](const Strip& strip) {
+      for (std::size_t row = 0; row < stale_count; ++row) {
+        std::fill_n(rows.get_cells(row) + strip.column, kStripWidth, zero);
       }
-      any_strip |= occupied;
-      visit_set_bits(replaces_strips ? summed_strips[word] & ~occupied : 0, [&](int index) {
-        clear_strip(kernels, rows, strips[word * kStripsPerWord + index]);
-      });
-      summed_strips[word] = occupied;
-    }
-    if (any_strip != 0) {
-      sum_rows(kernels, rows);
-    }
-    if (any_strip != 0 || first_row <= decoded_row_count) {
-      decoded_row_count = std::max(decoded_row_count, first_row + taps.size());
-    }
-    return true;
+    };
+    return read_occupied_strips(
+        *this, make_range(first_row, masked_count), stale_count > 0, clear_cells,
+        [&] { mask_strips(kernels, *this, first_row, masked_count, rows); });
   });
 }
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <span>
 
-#include "filters/regrid/row_sums.h"
+#include "filters/regrid/masked_rows.h"
 #include "grid/dataset.h"
 #include "memory/arena.h"
 #include "scan/encoded_chunk.h"
@@ -55,8 +55,9 @@ struct BandChunk {
 
 /// The valid cells of one variable in a row of chunks. A view of memory from an arena.
 struct StripBand {
-  /// The band can hold `max_strip_count` strips.
-  StripBand(DataType type, std::size_t chunk_row_count, std::size_t max_strip_count, Arena& arena);
+  /// The band can hold `max_strip_count` strips in `max_width` columns.
+  StripBand(DataType value_type, std::size_t chunk_row_count, std::size_t max_strip_count,
+            std::int64_t max_width, Arena& arena);
 
   /// Chunks are added from left to right. Returns false for a malformed frame.
   [[nodiscard]] bool add_chunk(const BandChunk& chunk);
@@ -66,6 +67,11 @@ struct StripBand {
   void accumulate_rows(std::size_t first_row, std::span<const Tap> taps, const RowSums& sums,
                        bool is_continued);
 
+  /// Implements CompressedRows::mask_rows().
+  [[nodiscard]] bool mask_rows(std::size_t first_row, std::size_t masked_count,
+                               std::int32_t stored_zero, MaskedRows& rows);
+
+  DataType type;
   /// An exclusive or with this maps stored values to unsigned ones of the same order.
   std::uint16_t bias;
   std::size_t row_count;
@@ -85,8 +91,14 @@ struct StripBand {
   std::size_t decoded_row_count = 0;
   /// RowSums::values of the last accumulate_rows(), unless that was continued.
   const double* summed_values = nullptr;
-  /// The strips that occupy the rows of the last or current accumulate_rows().
+  /// The strips that occupy the rows of the last or current accumulate_rows() or mask_rows().
   std::span<Word> summed_strips;
+  /// The end of the requested rows.
+  std::size_t end_row = 0;
+  /// The most rows of a mask_rows() so far. The first call writes the validity of all rows in the
+  /// form of MaskedRows.
+  std::size_t max_masked_count = 0;
+  std::span<std::uint64_t> row_validity;
 };
 
 }  // namespace nearcut::strips

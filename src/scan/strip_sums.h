@@ -64,6 +64,29 @@ struct CyclicRange {
   return bits;
 }
 
+/// Calls `visit(strip)` for StripBand::summed_strips, from left to right.
+template <typename Visitor>
+void visit_summed_strips(const StripBand& band, const Visitor& visit) {
+  const std::size_t strip_count = band.strip_count;
+  for (std::size_t first = 0; first < strip_count; first += kStripsPerWord) {
+    Strip* const strips = &band.strips[first];
+    for (Word bits = band.summed_strips[first / kStripsPerWord]; bits != 0; bits &= bits - 1) {
+      visit(strips[std::countr_zero(bits)]);
+    }
+  }
+}
+
+/// Writes the cells of StripBand::summed_strips to `rows`.
+inline void mask_strips(PortableKernels, const StripBand& band, std::size_t first_row,
+                        std::size_t row_count, const MaskedRows& rows) {
+  StripMasker* const mask_strip = get_strip_masker();
+  visit_summed_strips(band, [&](const Strip& strip) {
+    mask_strip({strip.cells + first_row * kStripWidth, strip.validity + first_row, row_count,
+                /*strip_count=*/1},
+               rows, rows.get_cells(0) + strip.column);
+  });
+}
+
 inline void sum_rows(PortableKernels, const BandRows& rows) {
   for (const Strip& strip : rows.band.strips.first(rows.band.strip_count)) {
     for (std::size_t tap = 0; tap < rows.taps.size(); ++tap) {

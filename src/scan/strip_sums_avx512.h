@@ -127,14 +127,7 @@ class StripSums {
  public:
   [[NEARCUT_AVX512_VBMI2, gnu::noinline, gnu::flatten]] static void sum_rows(const BandRows& rows) {
     StripSums sums(rows);
-    const std::size_t strip_count = rows.band.strip_count;
-    for (std::size_t first = 0; first < strip_count; first += kStripsPerWord) {
-      Strip* const strips = &rows.band.strips[first];
-      for (Word bits = rows.band.summed_strips[first / kStripsPerWord]; bits != 0;
-           bits &= bits - 1) {
-        sums.sum_strip(strips[std::countr_zero(bits)]);
-      }
-    }
+    visit_summed_strips(rows.band, [&](Strip& strip) { sums.sum_strip(strip); });
   }
 
  private:
@@ -285,6 +278,62 @@ class StripSums {
       source.save_state(layer);
     }
   }
+}
+
+/// Writes `kRowCount` rows, or any number if that is 0.
+template <std::size_t kRowCount>
+class StripMasks {
+ public:
+  [[NEARCUT_AVX512_VBMI2, gnu::noinline, gnu::flatten]] static void mask_rows(
+      const StripBand& band, std::size_t first_row, std::size_t row_count, const MaskedRows& rows) {
+    const StripMasks masks(row_count, rows);
+    const std::uint16_t bias = band.bias;
+    visit_summed_strips(band, [&](Strip& strip) {
+      call_with_source(strip, first_row, bias, [&](auto& source, const Word* validity) {
+        masks.mask_source(source, validity, strip.column);
+      });
+    });
+  }
+
+ private:
+  [[NEARCUT_AVX512_VBMI2]] StripMasks(std::size_t row_count, const MaskedRows& rows)
+      : row_count_(row_count),
+        row_stride_(rows.row_stride),
+        cells_(rows.get_cells(0)),
+        zeros_(_mm512_set1_epi16(rows.zero)) {}
+
+  template <typename Source>
+  [[NEARCUT_AVX512_VBMI2]] void mask_source(Source& source, const Word* validity,
+                                            std::int32_t column) const {
+    std::int16_t* cells = cells_ + column;
+#pragma GCC unroll 10
+    for (std::size_t row = 0; row < (kRowCount > 0 ? kRowCount : row_count_); ++row) {
+      store_row(source.read_row(row, ~Word{0}), validity + row, cells);
+      cells = hide_value(cells + row_stride_);
+    }
+  }
+
+  /// A source's cells are unsigned, and those of MaskedRows signed.
+  [[NEARCUT_AVX512_VBMI2]] void store_row(__m512i values, const Word* word,
+                                          std::int16_t* cells) const {
+    _mm512_storeu_si512(cells, _mm512_mask_add_epi16(zeros_, load_mask(word), values,
+                                                     _mm512_set1_epi16(INT16_MIN)));
+  }
+
+  const std::size_t row_count_;
+  const std::size_t row_stride_;
+  std::int16_t* const cells_;
+  const __m512i zeros_;
+};
+
+inline void mask_strips(Avx512Kernels, const StripBand& band, std::size_t first_row,
+                        std::size_t row_count, const MaskedRows& rows) {
+  if (first_row > band.decoded_row_count) {
+    skip_rows(band, first_row);
+  }
+  (row_count == 8    ? StripMasks<8>::mask_rows
+   : row_count == 10 ? StripMasks<10>::mask_rows
+                     : StripMasks<0>::mask_rows)(band, first_row, row_count, rows);
 }
 
 inline void sum_rows(Avx512Kernels, const BandRows& rows) {

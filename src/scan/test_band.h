@@ -65,9 +65,38 @@ inline ScanRequest make_band_scan(BlockShape chunk_shape, DataType value_type,
                    : ScanRequest{dataset, {0}};
 }
 
+/// Adds rows of `band` to `targets` as accumulate_rows() does, but through mask_rows(). A missing
+/// cell other than MaskedRows::zero, also in the padding, changes a sum.
+inline void add_masked_rows(CompressedBand& band, std::span<const TargetRow> targets) {
+  const Block memory(64 * kKibibyte);
+  Arena arena(memory.get_bytes());
+  MaskedRows rows(targets.front().sums.source_width, /*row_padding=*/128, arena);
+  const std::int64_t end_row = targets.back().taps.back().source_index + 1;
+  IndexRange lat;
+  bool has_cells = false;
+  for (const auto& [sums, taps, is_continued] : targets) {
+    for (const auto [row, weight] : taps) {
+      if (!lat.contains(row)) {
+        lat = {row, std::min<std::int64_t>(row + 1 + (row + taps.size()) % MaskedRows::kMaxRowCount,
+                                           end_row)};
+        has_cells = band.mask_rows(0, lat, sums.stored_zero, rows);
+      }
+      for (std::int64_t x = -kRowSumPadding; has_cells && x < sums.source_width + kRowSumPadding;
+           ++x) {
+        const MaskedRows cells = rows.skip_rows(row - lat.begin);
+        sums.values[x] = std::fma(cells.get_cells(0)[x] - rows.zero, weight, sums.values[x]);
+        if (get_bit(cells.validity - 1, x + 64)) {
+          sums.weights[x] += weight;
+          set_bit_if(true, sums.occupied_groups, std::max<std::int64_t>(x, 0) / kSourceGroupSize);
+        }
+      }
+    }
+  }
+}
+
 /// Adds variable 0 of `visits` to `targets`.
 inline Status sum_band(const ScanRequest& scan, std::span<const ChunkVisit> visits,
-                       const TestTargets& targets) {
+                       const TestTargets& targets, bool masks_rows) {
   const std::size_t scan_indices[] = {0};
   CompressedBand band(scan, scan_indices, /*lat_offset=*/0,
                       targets.targets.front().sums.source_width);
@@ -83,6 +112,10 @@ inline Status sum_band(const ScanRequest& scan, std::span<const ChunkVisit> visi
     }
     visit.variables = chunks;
     NEARCUT_RETURN_IF_ERROR(band.add_chunk(visit));
+  }
+  if (masks_rows) {
+    add_masked_rows(band, targets.targets);
+    return {};
   }
   for (const TargetRow& target : targets.targets) {
     band.accumulate_rows(0, target.taps, target.sums, target.is_continued);

@@ -7,6 +7,7 @@
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 #include "filters/regrid/axis_weights.h"
+#include "filters/regrid/block_sums.h"
 #include "filters/regrid/coverage.h"
 #include "filters/regrid/target_grid.h"
 #include "filters/regrid/weighted_mean.h"
@@ -286,7 +287,13 @@ FilterPlanResult create_regrid_plan(const RegridParameters& parameters,
   }
   if (arguments.integrated_axes.any()) {
     add_coverage_columns(schema, weights);
+  } else if (method == RegridMethod::conservative && parameters.resolution &&
+             arguments.whole_longitudes != nullptr) {
+    weights.block_size = find_block_size(*arguments.whole_longitudes, *parameters.resolution);
+    weights.block_column_weight =
+        *parameters.resolution / static_cast<double>(std::max<std::int64_t>(weights.block_size, 1));
   }
+  arguments.normal_form.add_values("block_size", weights.block_size);
   return create_weighted_mean_plan(arguments.input_schema, std::move(schema), std::move(weights));
 }
 

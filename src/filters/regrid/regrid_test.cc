@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "filters/common/variables.h"
+#include "filters/regrid/block_sums.h"
 #include "filters/testing/test_chain.h"
 #include "grid/axis_factory.h"
 
@@ -177,6 +178,87 @@ TEST(RegridTest, TargetCellKeepsItsBitsInEveryBoxThatContainsIt) {
 
     expect_same_bits(plan_chain(data, regrid, box).run(), {{"v", expected}});
   }
+}
+
+/// Has two steps of 11 rows, with gaps of all lengths and with values of the whole range of `type`.
+TestDataset make_block_data(DataType type, std::vector<double> lon) {
+  std::mt19937 generator(3);
+  std::vector<double> values(2 * 11 * lon.size());
+  bool is_missing = false;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    is_missing = is_missing != (generator() % (index / 700 % 2 == 0 ? 5 : 400) == 0);
+    const double extreme = index / 300 % 2 == 0 ? 0 : UINT16_MAX;
+    const double value = index / 600 % 3 == 0 ? extreme : static_cast<double>(generator() % 65536);
+    values[index] = is_missing ? 7 : value + (type == DataType::int16 ? INT16_MIN : 0);
+  }
+  TestDataset data = TestDataset(2, make_sequence(60.125, 0.25, 11), std::move(lon))
+                         .add_variable("v", type, values, {0, 0.5, 0, {7}});
+  data.dataset.variables.back().packings.push_back({1, 0.5, -9000, {7}});
+  return data;
+}
+
+TEST(RegridTest, BlocksOfEverySizeMatchTheSumsOfFloatsAndKeepTheirBits) {
+  for (std::int64_t size = 2; size <= kMaxBlockSize + 1;
+       size += size < 18 || (size > 54 && size < 66) || size > 116 ? 1 : 3) {
+    SCOPED_TRACE(size);
+    const TestDataset data = make_block_data(size % 2 == 0 ? DataType::int16 : DataType::uint16,
+                                             make_sequence(0.875, 0.25, 1300));
+    const double resolution = 0.25 * static_cast<double>(size);
+    ASSERT_EQ(find_block_size(*data.dataset.grid.lon, resolution),
+              size <= kMaxBlockSize ? size : 0);
+    const std::string regrid = format_regrid(
+        fmt::format(R"("resolution": {}, "min_valid_fraction": {})", resolution, size % 3 / 300.0));
+    const std::string derive = R"({"name": "derive", "variable": "v", "expression": "v + 0.0"})";
+    const TestChain chain = plan_chain(data, regrid);
+    const TestResult result = chain.run();
+
+    expect_values_near(result.at("v"),
+                       plan_chain(data, fmt::format("[{}, {}]", derive, regrid)).run().at("v"),
+                       4e-12 * 32768);
+    for_each_simd_target([&] {
+      for (const std::int64_t width : {3, 1000}) {
+        expect_same_bits(chain.run({{1, 2, width}, 3}), result);
+      }
+    });
+  }
+}
+
+TEST(RegridTest, BlocksMatchDenseSumAcrossTheSeamAndAGap) {
+  for (const std::int64_t width : {1440, 1300}) {
+    const TestDataset data = make_block_data(DataType::int16, make_sequence(0.125, 0.25, width));
+    for (const Box& box :
+         {Box{.lon = {{-50.6, 13}}}, Box{.lon = {{1.1, 360.6}}}, Box{.lon = {{-179, 181}}}}) {
+      const TestChain input = plan_chain(data, "[]", box);
+      const TestChain chain = plan_chain(data, format_regrid(R"("resolution": 3)"), box);
+      const std::vector<double> expected = compute_dense_regrid(
+          input.get_schema().grid, input.run().at("v"), chain.get_schema().grid);
+
+      for_each_simd_target([&] {
+        std::vector<double> means = chain.run().at("v");
+        means.resize(expected.size());
+        expect_values_near(means, expected, 1e-12 * 16384);
+      });
+    }
+  }
+}
+
+TEST(RegridTest, FindsBlocksOnlyIfTheWholeAxisHasEqualColumnsWithinTargets) {
+  const auto find_size = [](std::vector<double> lon, double resolution) {
+    return find_block_size(make_longitude_axis({.values = std::move(lon)}), resolution);
+  };
+  std::vector<double> fine(36000);
+  for (std::size_t index = 0; index < fine.size(); ++index) {
+    fine[index] = (2 * static_cast<double>(index) - 35999) / 200;
+  }
+  std::vector<double> uneven = make_sequence(0.25, 0.5, 100);
+  uneven.back() += 1e-9;
+
+  EXPECT_EQ(find_size(fine, 0.04), 4);
+  EXPECT_EQ(find_size(fine, 0.5), 50);
+  EXPECT_EQ(find_size(make_sequence(0.25, 0.5, 100), 2), 4);
+  EXPECT_EQ(find_size(make_sequence(0.25, 0.5, 100), 2.1), 0);
+  EXPECT_EQ(find_size(make_sequence(0, 0.5, 100), 2), 0);
+  EXPECT_EQ(find_size(uneven, 2), 0);
 }
 
 TEST(RegridTest, ComparesValidFractionOfTheWholeCellWithThreshold) {

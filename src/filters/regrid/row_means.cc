@@ -137,6 +137,14 @@ struct BlockKernel {
   }
 };
 
+/// Reads sums that are already those of target cells.
+struct IdentityKernel {
+  static HWY_INLINE Sums<DoubleVector> sum_cells(const RowSums& sums, const TargetColumns&,
+                                                 std::size_t cell) {
+    return {hn::Load(kDoubles, sums.values + cell), hn::Load(kDoubles, sums.weights + cell)};
+  }
+};
+
 /// Returns the products of one tap of a vector of target cells.
 template <bool kIsFinite>
 HWY_INLINE DoubleVector multiply_taps(DoubleVector terms, const double* tap_weights) {
@@ -220,6 +228,15 @@ struct MeanSettings {
   /// for float64, whose means are clamped instead.
   std::uint64_t fraction_bits = 0;
 };
+
+HWY_INLINE MeanSettings make_mean_settings(const RowSums& sums, double row_threshold_factor,
+                                           DataType source_type) {
+  const int stored_bit_count = source_type == DataType::float32 ? 24 : 16;
+  return {row_threshold_factor, static_cast<double>(sums.stored_zero),
+          source_type == DataType::float64
+              ? 0
+              : (std::uint64_t{1} << (53 - stored_bit_count)) - 2 * kMaxRoundingUlps};
+}
 
 /// Rounds a mean that is within rounding error of a number with the precision of the stored values.
 /// The mean then lies within their range, and that of equal values decodes exactly as they do.
@@ -325,15 +342,26 @@ void compute_row_means(const RowSums& sums, const TargetColumns& columns,
                        double row_threshold_factor, DataType source_type, MutableColumn output) {
   const auto writer = is_floating_point(source_type) ? select_mean_writer<false>(columns)
                                                      : select_mean_writer<true>(columns);
-  const int stored_bit_count = source_type == DataType::float32 ? 24 : 16;
-  const std::uint64_t fraction_bits =
-      source_type == DataType::float64
-          ? 0
-          : (std::uint64_t{1} << (53 - stored_bit_count)) - 2 * kMaxRoundingUlps;
-  writer(sums, columns,
-         {row_threshold_factor, static_cast<double>(sums.stored_zero), fraction_bits}, output);
+  writer(sums, columns, make_mean_settings(sums, row_threshold_factor, source_type), output);
   if (source_type == DataType::float64) {
     (columns.blocks_per_cell == 1 ? clamp_means<1> : clamp_means<0>)(sums, columns, output);
+  }
+}
+
+void compute_block_means(const RowSums& row_sums, std::span<double> threshold_factors,
+                         double row_threshold_factor, MutableColumn output) {
+  const RowSums sums{row_sums.values, row_sums.weights, row_sums.occupied_groups};
+  const TargetColumns columns{.threshold_factors = threshold_factors};
+  const MeanSettings settings = make_mean_settings(row_sums, row_threshold_factor, DataType::int16);
+  const std::size_t word_count = get_row_word_count(row_sums.source_width);
+  std::fill_n(output.validity, word_count, 0);
+  for (std::size_t word = 0; word < word_count; word += kTargetGroupsPerWord) {
+    for (std::uint64_t groups = sums.occupied_groups[word / kTargetGroupsPerWord]; groups != 0;
+         groups &= groups - 1) {
+      const std::size_t group = word * kTargetGroupsPerWord + std::countr_zero(groups);
+      reinterpret_cast<std::uint8_t*>(output.validity)[group] = write_group<true, IdentityKernel>(
+          sums, columns, settings, group, static_cast<double*>(output.values));
+    }
   }
 }
 
@@ -346,6 +374,11 @@ namespace nearcut {
 void compute_row_means(const RowSums& sums, const TargetColumns& columns,
                        double row_threshold_factor, DataType source_type, MutableColumn output) {
   NEARCUT_DISPATCH(compute_row_means)(sums, columns, row_threshold_factor, source_type, output);
+}
+
+void compute_block_means(const RowSums& sums, std::span<double> threshold_factors,
+                         double row_threshold_factor, MutableColumn output) {
+  NEARCUT_DISPATCH(compute_block_means)(sums, threshold_factors, row_threshold_factor, output);
 }
 
 }  // namespace nearcut

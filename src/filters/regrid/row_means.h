@@ -11,4 +11,9 @@ namespace nearcut {
 void compute_row_means(const RowSums& sums, const TargetColumns& columns,
                        double row_threshold_factor, DataType source_type, MutableColumn output);
 
+/// Like compute_row_means(), for the `sums` of accumulate_blocks(). `threshold_factors` is aligned,
+/// has an element for each target column, and is padded with zeros to whole groups.
+void compute_block_means(const RowSums& sums, std::span<double> threshold_factors,
+                         double row_threshold_factor, MutableColumn output);
+
 }  // namespace nearcut

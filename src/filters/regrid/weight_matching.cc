@@ -70,7 +70,8 @@ std::optional<StreamMatch> match_target_cells(const RegridWeights& weights, cons
                                               const RegridWeights& other_weights,
                                               const Region& other_region,
                                               const StreamMatch& input_match) {
-  if (!weights.row_coverages.empty() || !other_weights.row_coverages.empty()) {
+  if (!weights.row_coverages.empty() || !other_weights.row_coverages.empty() ||
+      weights.block_size != other_weights.block_size) {
     return std::nullopt;
   }
   const AxisMatch columns = match_axis(

@@ -7,6 +7,7 @@
 #include "filters/common/column_kernels.h"
 #include "filters/common/deterministic_math.h"
 #include "filters/common/output_buffer.h"
+#include "filters/regrid/block_sums.h"
 #include "filters/regrid/compressed_rows.h"
 #include "filters/regrid/row_means.h"
 #include "filters/regrid/weight_matching.h"
@@ -74,6 +75,7 @@ std::int32_t find_stored_zero(const Column& column) {
 }
 
 /// Sums source rows into target rows as they arrive, and sums along longitude once per target row.
+/// Variables that are summed in blocks take the opposite order.
 /// The order of each sum follows from its taps alone, so no result depends on regions or buffers.
 class WeightedMeanFilter final : public Filter {
  public:
@@ -82,24 +84,40 @@ class WeightedMeanFilter final : public Filter {
       : input_schema_(input_schema),
         weights_(weights),
         output_buffer_(output_schema),
-        sums_(output_schema.variables.size()) {}
+        sums_(output_schema.variables.size()) {
+    for (std::size_t index = 0; index < input_schema.variables.size(); ++index) {
+      sums_[index].has_blocks =
+          weights.block_size > 0 && is_summed_in_blocks(input_schema.variables[index].column_type);
+    }
+  }
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     rows_ = output_region.lat;
     target_lon_ = output_region.lon;
     source_region_ = weights_.mapping.get_source_region(output_region);
-    columns_ = allocate_target_columns(weights_.mapping.lon, output_region.lon, arena);
+    if (!std::ranges::all_of(sums_, &SumRing::has_blocks)) {
+      columns_ = allocate_target_columns(weights_.mapping.lon, target_lon_, arena);
+    }
+    if (std::ranges::any_of(sums_, &SumRing::has_blocks)) {
+      block_thresholds_ =
+          arena.allocate_array<double>(round_up(target_lon_.size(), kTargetGroupSize));
+    }
     open_row_count_ = count_max_open_rows(weights_.mapping.lat, rows_);
     for (SumRing& ring : sums_) {
-      ring = {
-          arena.allocate_array<double>(kRowSumPadding + open_row_count_ * 2 * get_sum_array_size()),
-          arena.allocate_array<std::uint64_t>(open_row_count_ *
-                                              get_group_word_count(source_region_.lon.size()))};
+      ring.width = ring.has_blocks ? target_lon_.size() : source_region_.lon.size();
+      ring.arrays = arena.allocate_array<double>(kRowSumPadding +
+                                                 open_row_count_ * 2 * ring.get_array_size());
+      ring.occupied_groups =
+          arena.allocate_array<std::uint64_t>(open_row_count_ * get_group_word_count(ring.width));
+      if (ring.has_blocks) {
+        ring.masked_rows = MaskedRows(source_region_.lon.size(),
+                                      get_block_row_padding(weights_.block_size), arena);
+      }
     }
     for (std::size_t index = 0; index < input_schema_.variables.size(); ++index) {
       if (!is_summed_as_integer(input_schema_.variables[index].column_type)) {
         sums_[index].bounds =
-            arena.allocate_array<double>(open_row_count_ * 2 * get_sum_array_size());
+            arena.allocate_array<double>(open_row_count_ * 2 * sums_[index].get_array_size());
         sums_[index].decoded_values =
             arena.allocate_array<double>(get_max_buffer_cells(source_region_));
       }
@@ -120,14 +138,20 @@ class WeightedMeanFilter final : public Filter {
 
   Status init(const Region& output_region) override {
     next_input_ = {};
-    fill_target_columns(weights_.mapping.lon, weights_.column_threshold_factors, output_region.lon,
-                        columns_);
+    if (columns_.width > 0) {
+      fill_target_columns(weights_.mapping.lon, weights_.column_threshold_factors, target_lon_,
+                          columns_);
+    }
+    if (std::ranges::any_of(sums_, &SumRing::has_blocks)) {
+      fill_blocks();
+    }
     for (std::size_t index = 0; index < sums_.size(); ++index) {
       // Skipped cells must not expose earlier contents of the memory.
       std::fill_n(static_cast<double*>(output_buffer_.get_column(index).values),
                   output_buffer_.get_row_capacity() * get_row_stride(output_region.lon.size()), 0);
     }
-    for (const SumRing& ring : sums_) {
+    for (SumRing& ring : sums_) {
+      ring.masked_rows.validity = nullptr;
       std::ranges::fill(ring.arrays, 0);
       std::ranges::fill(ring.occupied_groups, 0);
       std::ranges::fill(ring.bounds, kInfinity);
@@ -144,6 +168,7 @@ class WeightedMeanFilter final : public Filter {
     input.columns = input_columns_;
     for (std::size_t index = 0; index < sums_.size(); ++index) {
       sums_[index].stored_zero = find_stored_zero(input.columns[index]);
+      sums_[index].masked_lat = {};
     }
     if (input.lat.begin == source_region_.lat.begin) {
       next_row_ = rows_.begin;
@@ -153,9 +178,14 @@ class WeightedMeanFilter final : public Filter {
     next_input_ = {input.time_index, input.lat.end};
     for (; next_row_ < rows_.end && is_row_complete(next_row_, input); ++next_row_) {
       for (std::size_t index = 0; index < sums_.size(); ++index) {
-        compute_row_means(accumulate_row(input, index, next_row_), columns_,
-                          weights_.row_threshold_factors[next_row_], input.columns[index].type,
-                          output_buffer_.get_next_row(index));
+        const RowSums sums = accumulate_row(input, index, next_row_);
+        const double threshold_factor = weights_.row_threshold_factors[next_row_];
+        const MutableColumn means = output_buffer_.get_next_row(index);
+        if (sums_[index].has_blocks) {
+          compute_block_means(sums, block_thresholds_, threshold_factor, means);
+        } else {
+          compute_row_means(sums, columns_, threshold_factor, input.columns[index].type, means);
+        }
         output_buffer_.copy_packing(index, input.columns[index]);
         if (index >= source.columns.size()) {
           scale_to_whole_cells(static_cast<double*>(output_buffer_.get_next_row(index).values));
@@ -176,6 +206,17 @@ class WeightedMeanFilter final : public Filter {
  private:
   /// The memory of the RowSums of `open_row_count_` target rows of one variable.
   struct SumRing {
+    [[nodiscard]] std::int64_t get_array_size() const {
+      return get_row_stride(width) + kRowSumPadding;
+    }
+
+    /// The sums are those of accumulate_blocks(), which reads `masked_rows`.
+    bool has_blocks = false;
+    MaskedRows masked_rows;
+    /// The rows of the current buffer that those hold, and whether they may have a valid cell.
+    IndexRange masked_lat;
+    bool has_masked_cells = false;
+    std::int64_t width = 0;
     std::span<double> arrays;
     std::span<std::uint64_t> occupied_groups;
     /// These are empty for a variable that is_summed_as_integer().
@@ -221,8 +262,14 @@ class WeightedMeanFilter final : public Filter {
     }
   }
 
-  std::int64_t get_sum_array_size() const {
-    return get_row_stride(source_region_.lon.size()) + kRowSumPadding;
+  void fill_blocks() {
+    blocks_ = ColumnBlocks(weights_.mapping.lon, target_lon_, weights_.block_size);
+    const std::vector<double>& factors = weights_.column_threshold_factors;
+    std::ranges::fill(block_thresholds_, 0);
+    for (std::int64_t x = 0; x < target_lon_.size(); ++x) {
+      block_thresholds_[x] = factors[wrap_index(target_lon_.begin + x, std::ssize(factors))] /
+                             weights_.block_column_weight;
+    }
   }
 
   bool is_row_complete(std::int64_t row, const Buffer& input) const {
@@ -231,16 +278,16 @@ class WeightedMeanFilter final : public Filter {
   }
 
   RowSums accumulate_row(const Buffer& input, std::size_t variable_index, std::int64_t row) {
-    const SumRing& ring = sums_[variable_index];
+    SumRing& ring = sums_[variable_index];
     const std::int64_t slot = open_row_count_ > 1 ? row % open_row_count_ : 0;
-    double* values = &ring.arrays[kRowSumPadding + slot * 2 * get_sum_array_size()];
+    double* values = &ring.arrays[kRowSumPadding + slot * 2 * ring.get_array_size()];
     const Column& column = input.columns[variable_index];
-    RowSums sums{values, values + get_sum_array_size(),
-                 &ring.occupied_groups[slot * get_group_word_count(input.lon.size())],
-                 input.lon.size(), ring.stored_zero};
+    RowSums sums{values, values + ring.get_array_size(),
+                 &ring.occupied_groups[slot * get_group_word_count(ring.width)], ring.width,
+                 ring.stored_zero};
     if (!ring.bounds.empty()) {
-      sums.minima = &ring.bounds[slot * 2 * get_sum_array_size()];
-      sums.negated_maxima = sums.minima + get_sum_array_size();
+      sums.minima = &ring.bounds[slot * 2 * ring.get_array_size()];
+      sums.negated_maxima = sums.minima + ring.get_array_size();
     }
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     auto first = taps.begin();
@@ -252,12 +299,50 @@ class WeightedMeanFilter final : public Filter {
     }
     const SourceRows source{column, input.lat.begin, {first, last}};
     const bool is_continued = first != taps.begin();
-    if (input.compressed_rows != nullptr) {
+    if (ring.has_blocks) {
+      accumulate_block_rows(input, variable_index, source.taps, sums, is_continued);
+    } else if (input.compressed_rows != nullptr) {
       input.compressed_rows->accumulate_rows(variable_index, source.taps, sums, is_continued);
     } else {
       accumulate_source_rows(source, sums, is_continued);
     }
     return sums;
+  }
+
+  void accumulate_block_rows(const Buffer& input, std::size_t variable_index,
+                             std::span<const Tap> taps, const RowSums& sums, bool is_continued) {
+    SumRing& ring = sums_[variable_index];
+    if (!is_continued) {
+      std::fill_n(sums.occupied_groups, get_group_word_count(sums.source_width), 0);
+    }
+    for (const std::int64_t tap_count = std::ssize(taps); !taps.empty();) {
+      const std::int64_t row = taps.front().source_index;
+      if (!ring.masked_lat.contains(row)) {
+        // The rows of several targets share the costs per strip.
+        constexpr std::int64_t kMaxCount = MaskedRows::kMaxRowCount;
+        const std::int64_t count = kMaxCount - (tap_count < kMaxCount ? kMaxCount % tap_count : 0);
+        mask_rows(input, variable_index, {row, std::min(row + count, input.lat.end)});
+      }
+      const std::size_t count = std::min(std::ssize(taps), ring.masked_lat.end - row);
+      if (ring.has_masked_cells) {
+        accumulate_blocks(ring.masked_rows, row - ring.masked_lat.begin, taps.first(count), blocks_,
+                          sums);
+      }
+      taps = taps.subspan(count);
+    }
+  }
+
+  void mask_rows(const Buffer& input, std::size_t variable_index, IndexRange lat) {
+    SumRing& ring = sums_[variable_index];
+    ring.masked_lat = lat;
+    ring.has_masked_cells = true;
+    if (input.compressed_rows != nullptr) {
+      ring.has_masked_cells =
+          input.compressed_rows->mask_rows(variable_index, lat, ring.stored_zero, ring.masked_rows);
+    } else {
+      ring.masked_rows.copy_rows(input.columns[variable_index], shift_range(lat, -input.lat.begin),
+                                 ring.stored_zero);
+    }
   }
 
   const Schema& input_schema_;
@@ -266,7 +351,10 @@ class WeightedMeanFilter final : public Filter {
   IndexRange rows_;
   IndexRange target_lon_;
   Region source_region_;
+  /// For the variables that are not summed in blocks, and for those that are.
   TargetColumns columns_;
+  ColumnBlocks blocks_;
+  std::span<double> block_thresholds_;
   std::vector<SumRing> sums_;
   std::int64_t open_row_count_ = 0;
   /// The first unfinished target row of this time step.

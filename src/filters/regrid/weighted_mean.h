@@ -18,6 +18,9 @@ struct RegridWeights {
   /// the second half of the output columns are the coverage columns of the first.
   std::vector<double> row_coverages;
   std::vector<double> column_coverages;
+  /// The result of find_block_size(), and unless that is 0 the weight of each source column.
+  std::int64_t block_size = 0;
+  double block_column_weight = 0;
 };
 
 /// Returns the plan of a filter that computes the weighted mean of the valid source cells of each

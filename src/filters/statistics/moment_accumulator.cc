@@ -352,15 +352,20 @@ void accumulate_row_total(const MomentAccumulator& state, std::int64_t index,
       words, 0, [&](std::size_t x) HWY_ATTR { return hn::Mul(get_weights(x), get_values(x)); });
   std::int32_t count = 0;
   double last_value = 0;
+  // The first cells of the words usually differ, which spares a pass.
+  bool may_be_equal = true;
   for (std::size_t word = 0; word < words.size(); ++word) {
     if (words[word] != 0) {
+      const double value = values[word * kCellsPerValidityWord + std::countr_zero(words[word])];
+      may_be_equal = may_be_equal && (count == 0 || value == last_value);
       count += static_cast<std::int32_t>(hwy::PopCount(words[word]));
-      last_value = values[word * kCellsPerValidityWord + std::countr_zero(words[word])];
+      last_value = value;
     }
   }
-  const bool are_equal = reduce_row<add_vectors>(words, 0, [&](std::size_t x) HWY_ATTR {
-                           return hn::Abs(hn::Sub(get_values(x), hn::Set(kDoubles, last_value)));
-                         }) == 0;
+  const bool are_equal =
+      may_be_equal && reduce_row<add_vectors>(words, 0, [&](std::size_t x) HWY_ATTR {
+                        return hn::Abs(hn::Sub(get_values(x), hn::Set(kDoubles, last_value)));
+                      }) == 0;
   if (!state.running_means.empty()) {
     const DoubleVector means = hn::Set(kDoubles, are_equal ? last_value : sum / weight);
     update_deviations(state, index, hn::FirstN(kDoubles, 1),

@@ -125,10 +125,11 @@ void StreamIdentity::visit_cell_numbers(HorizontalAxis axis, IndexRange cells,
       numbers.insert(numbers.end(), {static_cast<double>(tap.source_index - first), tap.weight});
     }
     if (weights_ != nullptr) {
-      const auto& [mapping, row_factors, column_factors, row_coverages, column_coverages] =
-          *weights_;
+      const auto& [mapping, row_factors, column_factors, row_coverages, column_coverages,
+                   block_size, block_column_weight] = *weights_;
       append_factor(is_lat ? row_factors : column_factors);
       append_factor(is_lat ? row_coverages : column_coverages);
+      numbers.insert(numbers.end(), {static_cast<double>(block_size), block_column_weight});
     }
     visitor(std::span<const double>(numbers));
     ++index;
