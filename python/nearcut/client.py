@@ -2,6 +2,7 @@
 
 import os
 import time
+import uuid
 from collections.abc import Mapping, Sequence
 from typing import Any, Self
 from urllib.parse import quote, urlencode
@@ -11,6 +12,7 @@ from nearcut.connection import Connection
 from nearcut.display import render_section
 from nearcut.errors import ConfigurationError, InvalidQueryError, JsonObject
 from nearcut.job import Job
+from nearcut.progress import ProgressOption
 from nearcut.query import Query
 from nearcut.query_values import (
     Bounds,
@@ -80,6 +82,36 @@ class Dataset:
         path = f"{self._path}/remove-steps?renew_token=true"
         return self._connection.write_dataset("POST", path, body)
 
+    def grant_access(self, *users: str | Sequence[str]) -> list[str]:
+        """Shares a saved result with users who may read its inputs, and returns all its users."""
+        return self._change_grants("grant", users)
+
+    def revoke_access(self, *users: str | Sequence[str]) -> list[str]:
+        """Stops sharing a saved result with `users`, and returns its remaining users."""
+        return self._change_grants("revoke", users)
+
+    def _change_grants(self, action: str, users: Sequence[str | Sequence[str]]) -> list[str]:
+        body = {"users": flatten_names(users)}
+        response = self._connection.write_dataset("POST", f"{self._path}/{action}", body, "any")
+        return list(response["allowed_users"])
+
+    def refresh(self, progress: ProgressOption = None) -> JsonObject:
+        """Brings a saved result up to date with the latest versions of its inputs.
+
+        Returns the latest `version`, `is_changed`, the `job_id`, and how many of its `step_count`
+        steps were computed, as `computed_step_count`.
+        """
+        if self.version is not None:
+            raise InvalidQueryError(
+                f"refresh changes the latest version; omit version={self.version!r}"
+            )
+        body = {"request_id": uuid.uuid4().hex}
+        outcome = dict(self._connection.request_json("POST", f"{self._path}/refresh", body))
+        if outcome["is_changed"]:
+            job = Job(self._connection, outcome["job_id"])
+            outcome["version"] = (job.wait_until_finished(progress)["result"] or outcome)["version"]
+        return outcome
+
     def rewrite(self, *, wait: bool = False) -> JsonObject:
         """Converts the stored files of all versions to the current format, in the background.
 
@@ -138,6 +170,14 @@ class Client:
     def list_jobs(self) -> list[JsonObject]:
         """Returns the user's active and recent jobs; for an administrator, those of all users."""
         return self._connection.request_json("GET", "/v1/jobs")["jobs"]
+
+    def get_usage(self, by: str = "user", time: str | int | None = None) -> list[JsonObject]:
+        """Returns the bytes and the CPU time of each user or dataset.
+
+        `time` is a month, a year, or "FIRST:LAST". Only an administrator sees the usage of others.
+        """
+        parameters = urlencode(omit_absent_values(by=by, time=time))
+        return list(self._connection.request_json("GET", f"/v1/usage?{parameters}")["usage"])
 
     def close(self) -> None:
         """Closes the idle connections. The client stays usable."""

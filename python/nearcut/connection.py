@@ -141,9 +141,9 @@ class Connection:
     def request_json(self, method: str, path: str, body: Any = None) -> Any:
         return json.loads(self._request_bytes(method, path, body) or "null")
 
-    def write_dataset(self, method: str, path: str, body: Any) -> Any:
+    def write_dataset(self, method: str, path: str, body: Any, role: str = "ingest") -> Any:
         """Repeats a write while it is running. Its token makes it take effect at most once."""
-        token = self._request_bytes("GET", "/v1/write-tokens/ingest").decode()
+        token = self._request_bytes("GET", f"/v1/write-tokens/{role}").decode()
         while True:
             response = json.loads(self._request_bytes(method, path, body, token))
             if not response.get("is_running"):

@@ -304,6 +304,14 @@ class FilterMethods(abc.ABC):
         parameters: dict[str, Any] = {"values": values, "method": method}
         return self.filter("levels", **parameters, **options)
 
+    def select_steps(self, indices: ArrayLike, **options: Unpack[Placement]) -> Self:
+        """Keeps the time steps, months, seasons or calendar days with the `indices`.
+
+        indices: The indices to keep, counted from 0 in the filter's input.
+        """
+        parameters: dict[str, Any] = {"indices": indices}
+        return self.filter("select_steps", **parameters, **options)
+
     def histogram(
         self,
         bins: int | ArrayLike | None = None,

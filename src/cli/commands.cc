@@ -16,6 +16,7 @@ Command make_root_command() {
   root.subcommands.push_back(make_cluster_command());
   root.subcommands.push_back(make_node_command());
   root.subcommands.push_back(make_user_command());
+  root.subcommands.push_back(make_usage_command());
   root.subcommands.push_back(make_catalog_command());
   root.subcommands.push_back(make_completion_command());
   return root;

@@ -18,6 +18,7 @@ namespace nearcut {
 [[nodiscard]] Command make_job_command();
 [[nodiscard]] Command make_ingest_command();
 [[nodiscard]] Command make_node_command();
+[[nodiscard]] Command make_usage_command();
 [[nodiscard]] Command make_user_command();
 [[nodiscard]] Command make_query_command();
 [[nodiscard]] Command make_resume_command();

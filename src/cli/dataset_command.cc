@@ -8,6 +8,7 @@
 #include "cli/query_arguments.h"
 #include "cli/replication_commands.h"
 #include "cli/rewrite_command.h"
+#include "cli/saved_dataset_commands.h"
 #include "client/catalog_write.h"
 #include "client/ingest/ingest_session.h"
 #include "client/ingest/step_removal.h"
@@ -84,6 +85,15 @@ void print_dataset(const Json& dataset) {
       rows.push_back({key, format_value(dataset.at(key))});
     }
   }
+  if (const Json provenance = dataset.value("provenance", Json()); !provenance.is_null()) {
+    rows.push_back({"query", fmt::format("{:.2000}", format_json(provenance.at("query")))});
+    for (const auto& [key, version] : provenance.at("versions").items()) {
+      rows.push_back({"input " + key, "version " + format_value(version)});
+    }
+  }
+  if (const Json time = dataset.value("expiry_time", Json()); !time.is_null()) {
+    rows.push_back({"expiry_time", format_value(time)});
+  }
   rows.push_back({"readable_versions", format_version_numbers(dataset.at("readable_versions"))});
   for (const auto& [tag, version] : dataset.at("tags").items()) {
     rows.push_back({"tag " + tag, format_value(version)});
@@ -150,7 +160,7 @@ Status list_versions(const Arguments& arguments) {
 Status delete_dataset(const Arguments& arguments) {
   const bool is_purge = arguments.has_value("--purge");
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write, CatalogWrite::begin(connection, Role::ingest));
+  NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write, CatalogWrite::begin(connection, Role::any));
   NEARCUT_RETURN_IF_ERROR(confirm_discard(
       connection, arguments,
       is_purge ? DiscardScope::all_versions_permanently : DiscardScope::latest_version));
@@ -187,7 +197,7 @@ Result<std::int64_t> resolve_version(const Connection& connection, const Argumen
 
 Status restore_version(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write, CatalogWrite::begin(connection, Role::ingest));
+  NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write, CatalogWrite::begin(connection, Role::any));
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t version, resolve_version(connection, arguments));
   NEARCUT_RETURN_IF_ERROR(
       confirm_discard(connection, arguments, DiscardScope::latest_version, version));
@@ -212,8 +222,8 @@ Status tag_version(const Arguments& arguments) {
   if (arguments.has_value("--version")) {
     NEARCUT_ASSIGN_OR_RETURN(body["version"], resolve_version(connection, arguments));
   }
-  NEARCUT_ASSIGN_OR_RETURN(const Json response, write_json(connection, Role::ingest, "PUT",
-                                                           get_tag_path(arguments), body));
+  NEARCUT_ASSIGN_OR_RETURN(const Json response,
+                           write_json(connection, Role::any, "PUT", get_tag_path(arguments), body));
   if (arguments.has_value("--json")) {
     print_json(response);
   }
@@ -226,7 +236,7 @@ Status tag_version(const Arguments& arguments) {
 Status remove_tag(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   NEARCUT_RETURN_IF_ERROR(
-      write_json(connection, Role::ingest, "DELETE", get_tag_path(arguments), nullptr));
+      write_json(connection, Role::any, "DELETE", get_tag_path(arguments), nullptr));
   return {};
 }
 
@@ -306,9 +316,9 @@ Command make_dataset_command() {
                         .type = ValueType::flag};
   const Parameter users{
       .name = "USER", .help = "The users with access", .is_required = true, .is_repeated = true};
-  return {
+  Command command{
       .name = "dataset",
-      .summary = "List, inspect, tag, correct, restrict, delete and restore datasets",
+      .summary = "List, inspect, tag, correct, refresh, share, delete and restore datasets",
       .subcommands = {
           {.name = "list",
            .summary = "List the datasets that you may read",
@@ -379,6 +389,8 @@ Command make_dataset_command() {
            .parameters = {dataset},
            .run = restrict_dataset},
       }};
+  std::ranges::move(make_saved_dataset_commands(dataset), std::back_inserter(command.subcommands));
+  return command;
 }
 
 }  // namespace nearcut

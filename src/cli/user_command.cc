@@ -19,12 +19,14 @@ struct LimitOption {
   const char* name;
   const char* key;
   const char* help;
+  bool is_byte_size = false;
 };
 
 constexpr auto kLimitOptions = std::to_array<LimitOption>({
     {"--max-running-queries", "max_running_queries", "Large queries that run at once"},
     {"--max-queued-queries", "max_queued_queries", "Large queries that wait"},
     {"--max-requests-per-second", "max_requests_per_second", "HTTP requests to each gateway"},
+    {"--max-stored-bytes", "max_stored_bytes", "The quota of datasets and kept results", true},
 });
 
 Result<Json> send_user_request(const Connection& connection, std::string_view method,
@@ -48,7 +50,7 @@ Status delete_user(const Arguments& arguments) {
   return {};
 }
 
-Json collect_settings(const Arguments& arguments) {
+Result<Json> collect_settings(const Arguments& arguments) {
   Json settings = Json::object();
   if (const auto roles = arguments.find_text("--roles")) {
     settings["roles"] = split_list(*roles);
@@ -58,9 +60,17 @@ Json collect_settings(const Arguments& arguments) {
       settings[option.key] = *limit;
     } else if (const auto text = arguments.find_text(option.name)) {
       settings[option.key] = to_lower_case(*text);
+      if (option.is_byte_size && settings[option.key] != "default") {
+        NEARCUT_ASSIGN_OR_RETURN(settings[option.key], parse_byte_size(*text));
+      }
     }
   }
   return settings;
+}
+
+Status update_user(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json settings, collect_settings(arguments));
+  return change_user("PATCH", settings, arguments);
 }
 
 /// Also writes the authority's certificate beside `path`, since the user cannot read the
@@ -91,7 +101,7 @@ Status issue_token(std::string_view method, const Arguments& arguments) {
   }
   ClientConfig config = connection.get_config();
   config.token = generate_token(name);
-  Json settings = collect_settings(arguments);
+  NEARCUT_ASSIGN_OR_RETURN(Json settings, collect_settings(arguments));
   settings["token_sha256"] = hash_token(config.token);
   NEARCUT_RETURN_IF_ERROR(send_user_request(connection, method, arguments, settings));
   if (output_path) {
@@ -108,12 +118,18 @@ Status issue_token(std::string_view method, const Arguments& arguments) {
 }
 
 void print_users(const Json& response) {
-  Table rows = {{"NAME", "ROLES", "TOKEN", "MAX RUNNING", "MAX QUEUED", "MAX REQUESTS/S"}};
+  Table rows = {
+      {"NAME", "ROLES", "TOKEN", "MAX RUNNING", "MAX QUEUED", "MAX REQUESTS/S", "MAX STORED"}};
   for (const Json& user : response.at("users")) {
     rows.push_back({user.at("name"), join_names(user.at("roles")),
                     user.at("is_revoked") ? "revoked" : "valid"});
     for (const LimitOption& option : kLimitOptions) {
-      rows.back().push_back(user.contains(option.key) ? format_json(user[option.key]) : "default");
+      if (!user.contains(option.key)) {
+        rows.back().emplace_back("default");
+      } else {
+        const Json& limit = user[option.key];
+        rows.back().push_back(option.is_byte_size ? format_byte_size(limit) : format_json(limit));
+      }
     }
   }
   print_table(rows);
@@ -139,7 +155,9 @@ Command make_user_command() {
        .help = "Any of read, ingest, register and admin; a new user has read",
        .value_name = "A,B"}};
   for (const LimitOption& option : kLimitOptions) {
-    settings.push_back({.name = option.name, .help = option.help, .value_name = "N|default"});
+    settings.push_back({.name = option.name,
+                        .help = option.help,
+                        .value_name = option.is_byte_size ? "SIZE|default" : "N|default"});
   }
   std::vector<Parameter> new_user_settings = settings;
   new_user_settings.push_back(output);
@@ -158,12 +176,10 @@ Command make_user_command() {
                .run = list_users},
               {.name = "update",
                .summary = "Change a user's roles or limits",
-               .examples = {"nearcut user update alice --max-running-queries 8"},
+               .examples = {"nearcut user update alice --max-running-queries 8",
+                            "nearcut user update alice --max-stored-bytes 2TiB"},
                .parameters = settings,
-               .run =
-                   [](const Arguments& arguments) {
-                     return change_user("PATCH", collect_settings(arguments), arguments);
-                   }},
+               .run = update_user},
               {.name = "rotate",
                .summary = "Replace a user's token with a new one",
                .examples = {"nearcut user rotate alice -o alice.json"},

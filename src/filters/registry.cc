@@ -20,6 +20,7 @@ FilterDefinition define_reduce_space_filter();
 FilterDefinition define_reduce_time_filter();
 FilterDefinition define_regrid_filter();
 FilterDefinition define_rolling_mean_filter();
+FilterDefinition define_select_steps_filter();
 FilterDefinition define_stride_filter();
 FilterDefinition define_track_filter();
 
@@ -44,6 +45,7 @@ std::span<const FilterDefinition> get_builtin_filters() {
       define_reduce_time_filter(),
       define_regrid_filter(),
       define_rolling_mean_filter(),
+      define_select_steps_filter(),
       define_stride_filter(),
       define_track_filter(),
   };

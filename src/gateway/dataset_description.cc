@@ -39,6 +39,13 @@ Json describe_axis(const Grid& grid, const Axis& axis, bool has_coordinates) {
   return description;
 }
 
+Json describe_provenance(const Provenance& provenance) {
+  return {{"query", parse_json(provenance.query_text, "the query").value_or(Json())},
+          {"versions", provenance.pinned_versions},
+          {"computation_id", provenance.computation_id},
+          {"input_names", provenance.input_names}};
+}
+
 Json describe_shape(const BlockShape& shape) { return {shape.time, shape.lat, shape.lon}; }
 
 }  // namespace
@@ -119,6 +126,14 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
       description["tags"][tag] = record->version();
     }
   }
+  description["provenance"] =
+      dataset.provenance ? describe_provenance(*dataset.provenance) : Json();
+  description["expiry_time"] =
+      version.lifetime_seconds() == 0 || !version.tags().empty()
+          ? Json()
+          : Json(format_time_value(
+                Calendar::standard,
+                static_cast<double>(version.commit_time() + version.lifetime_seconds())));
   description["owner"] = get_version_owner(snapshot.get_dataset(dataset.name), version.version());
   description["allowed_users"] = snapshot.get_dataset(dataset.name).allowed_users();
   return description;

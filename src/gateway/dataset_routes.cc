@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "base/json_memory.h"
 #include "catalog/records/dataset_codec.h"
 #include "catalog/records/detached_jobs.h"
 #include "catalog/replication/catalog_lease.h"
@@ -52,7 +53,9 @@ Status list_datasets(const DatasetSources& data, HttpExchange& exchange) {
   Json datasets = Json::array();
   snapshot->visit_datasets([&](const DatasetRecord& record) {
     if (record.has_latest() && !is_job_result_name(record.latest().name()) &&
-        has_dataset_access(record, exchange.get_user())) {
+        is_user_allowed(record, exchange.get_user()) &&
+        (!record.has_saved_versions() ||
+         check_dataset_access(*snapshot, record.latest().name(), exchange.get_user()))) {
       datasets.push_back(summarize_version(record.latest()));
     }
     return true;
@@ -65,8 +68,9 @@ Status show_dataset(const DatasetSources& data, HttpExchange& exchange) {
                            read_flag_parameter(exchange, "coordinates"));
   NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
   const auto estimate_bytes = [&](const Dataset& dataset) {
-    return has_coordinates ? estimate_document_memory_bytes(dataset, has_coordinates)
-                           : estimate_summary_memory_bytes(dataset);
+    return (has_coordinates ? estimate_document_memory_bytes(dataset, has_coordinates)
+                            : estimate_summary_memory_bytes(dataset)) +
+           (dataset.provenance ? estimate_parsed_json_bytes(dataset.provenance->query_text) : 0);
   };
   NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
                            load_reserved_version(data.resolver, version, exchange, estimate_bytes));

@@ -19,6 +19,25 @@ namespace {
 
 constexpr std::size_t kMaxBodyBytes = 64 * kKibibyte;
 
+/// The owner of a saved result needs neither the role `ingest` nor access to its inputs.
+Status check_write_permission(const DataSnapshot& snapshot, const HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  const User& user = exchange.get_user();
+  const DatasetRecord& record = snapshot.get_dataset(name);
+  const auto is_saved = [](const VersionRecord* version) { return is_saved_version(*version); };
+  if (record.has_saved_versions() &&
+      get_version_owner(record, record.last_version()) == user.name &&
+      std::ranges::all_of(list_readable_versions(snapshot, name), is_saved)) {
+    return check_restriction(snapshot, name, user);
+  }
+  if (!user.has_role(Role::ingest)) {
+    return make_error(ErrorCode::permission_denied,
+                      "user '{}' lacks the role 'ingest', and has saved no dataset named '{}'",
+                      user.name, name);
+  }
+  return check_dataset_access(snapshot, name, user);
+}
+
 /// Commits and publishes a write to the dataset in the request's path, and returns its response.
 Result<std::string> write_dataset(const DatasetWriteRoutes& routes, const HttpExchange& exchange,
                                   const std::string& operation,
@@ -29,7 +48,7 @@ Result<std::string> write_dataset(const DatasetWriteRoutes& routes, const HttpEx
   NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
   NEARCUT_ASSIGN_OR_RETURN(const WriteToken token, read_token(exchange, routes.etcd, operation));
   const auto plan_if_permitted = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
-    NEARCUT_RETURN_IF_ERROR(check_dataset_access(snapshot, name, exchange.get_user()));
+    NEARCUT_RETURN_IF_ERROR(check_write_permission(snapshot, exchange));
     return plan_write(snapshot);
   };
   NEARCUT_ASSIGN_OR_RETURN(
@@ -52,7 +71,7 @@ Status list_versions(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
   NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
   // The list must be at least as new as any write token that the client holds.
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, routes.catalog.read_snapshot());
-  NEARCUT_RETURN_IF_ERROR(check_dataset_access(*snapshot, name, exchange.get_user()));
+  NEARCUT_RETURN_IF_ERROR(check_write_permission(*snapshot, exchange));
   const DatasetRecord& record = snapshot->get_dataset(name);
   const auto readable_versions = list_readable_versions(*snapshot, name);
   NEARCUT_RETURN_IF_ERROR(
@@ -197,15 +216,63 @@ Status transfer_dataset(const DatasetWriteRoutes& routes, HttpExchange& exchange
   return {};
 }
 
-Status restrict_dataset(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
-  const std::string& name = exchange.get_path_parameter("dataset");
+/// Reads the member `key` of the request's body.
+Result<std::vector<std::string>> read_user_names(HttpExchange& exchange, std::string_view key) {
   NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kMaxBodyBytes));
   JsonObjectReader reader(body, "the access list");
-  auto users = reader.get_required<std::vector<std::string>>("allowed_users");
+  auto names = reader.get_required<std::vector<std::string>>(key);
   NEARCUT_RETURN_IF_ERROR(reader.check_members());
-  for (std::string& user : users) {
-    NEARCUT_ASSIGN_OR_RETURN(user, normalize_user_name(user));
+  for (std::string& name : names) {
+    NEARCUT_ASSIGN_OR_RETURN(name, normalize_user_name(name));
   }
+  return names;
+}
+
+Result<std::vector<User>> find_users(const CatalogCache& cache,
+                                     const std::vector<std::string>& names) {
+  std::vector<User> users;
+  for (const std::string& name : names) {
+    if (name != kRootUserName) {
+      const CatalogCache::Entry entry = cache.find_entry(get_user_key(name));
+      NEARCUT_ASSIGN_OR_RETURN(UserRecord record,
+                               entry ? parse_user_record(*entry) : make_unknown_user_error(name));
+      users.push_back(std::move(record.user));
+    }
+  }
+  return users;
+}
+
+Status change_grants(const DatasetWriteRoutes& routes, HttpExchange& exchange, bool is_grant) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_ASSIGN_OR_RETURN(const auto names, read_user_names(exchange, "users"));
+  const auto plan_change = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
+    const User& user = exchange.get_user();
+    // A misspelled name must not look like a revocation.
+    NEARCUT_ASSIGN_OR_RETURN(const auto users, find_users(routes.cache, names));
+    NEARCUT_ASSIGN_OR_RETURN(Transaction transaction,
+                             is_grant ? build_grant_transaction(snapshot, name, users, user)
+                                      : build_revocation_transaction(snapshot, name, names, user));
+    NEARCUT_RETURN_IF_ERROR(routes.capacity.check_transaction(transaction));
+    return PlannedWrite{std::move(transaction)};
+  };
+  NEARCUT_RETURN_IF_ERROR(write_dataset(
+      routes, exchange, fmt::format("{} [{}]", is_grant ? "grant" : "revoke", join_names(names)),
+      plan_change, ResourceKind::access_list));
+  const auto snapshot = routes.catalog.get_snapshot();
+  return exchange.send_json({{"allowed_users", snapshot->get_dataset(name).allowed_users()}});
+}
+
+Status grant_access(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  return change_grants(routes, exchange, /*is_grant=*/true);
+}
+
+Status revoke_access(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  return change_grants(routes, exchange, /*is_grant=*/false);
+}
+
+Status restrict_dataset(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_ASSIGN_OR_RETURN(const auto users, read_user_names(exchange, "allowed_users"));
   const auto plan_restriction = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
     DatasetRecord record = snapshot.get_dataset(name);
     record.mutable_allowed_users()->Assign(users.begin(), users.end());
@@ -229,12 +296,14 @@ void DatasetWriteRoutes::add_routes(HttpServer& server) const {
     server.add_route(method, std::string("/v1/datasets/{dataset}") + suffix, role,
                      std::bind_front(handler, *this));
   };
-  add_route("GET", "/versions", Role::ingest, list_versions);
-  add_route("DELETE", "", Role::ingest, delete_dataset);
+  add_route("GET", "/versions", Role::any, list_versions);
+  add_route("DELETE", "", Role::any, delete_dataset);
   add_route("DELETE", "/ingests", Role::ingest, abort_ingests);
-  add_route("POST", "/restore", Role::ingest, restore_version);
-  add_route("PUT", "/tags/{tag}", Role::ingest, tag_version);
-  add_route("DELETE", "/tags/{tag}", Role::ingest, remove_tag);
+  add_route("POST", "/restore", Role::any, restore_version);
+  add_route("PUT", "/tags/{tag}", Role::any, tag_version);
+  add_route("DELETE", "/tags/{tag}", Role::any, remove_tag);
+  add_route("POST", "/grant", Role::any, grant_access);
+  add_route("POST", "/revoke", Role::any, revoke_access);
   add_route("PUT", "/owner", Role::admin, transfer_dataset);
   add_route("PUT", "/access", Role::admin, restrict_dataset);
 }

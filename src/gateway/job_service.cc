@@ -8,8 +8,10 @@
 #include "executor/message_types.h"
 #include "executor/query.pb.h"
 #include "gateway/routes.h"
+#include "gateway/usage_route.h"
 #include "job/detached/job_submission.h"
 #include "job/detached/job_view.h"
+#include "job/detached/refresh_submission.h"
 #include "job/job_profile.h"
 #include "job/job_records.h"
 #include "plan/query.h"
@@ -33,6 +35,7 @@ class JobService final : public Service {
   JobService(Gateway& gateway, WritableDataService& data);
 
   Status start() override {
+    gateway.usage.start();
     supervisor.start();
     return {};
   }
@@ -40,6 +43,7 @@ class JobService final : public Service {
   void stop() override {
     gateway.jobs.stop_jobs();
     supervisor.stop();
+    gateway.usage.stop();
   }
 
   Gateway& gateway;
@@ -155,6 +159,24 @@ Status serve_submission(JobService& service, HttpExchange& exchange) {
   return exchange.send_json(job);
 }
 
+Status serve_refresh(JobService& service, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kKibibyte));
+  JsonObjectReader reader(body, "the refresh request");
+  const std::string request_id = read_request_id(reader);
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  HttpJobClient client(exchange);
+  NEARCUT_ASSIGN_OR_RETURN(const SubmittedRefresh refresh,
+                           submit_refresh(service.detached, client, name, request_id));
+  const bool is_changed = !refresh.job_id.empty();
+  return exchange.send_json({{"name", name},
+                             {"version", refresh.version},
+                             {"is_changed", is_changed},
+                             {"job_id", is_changed ? Json(refresh.job_id) : Json()},
+                             {"step_count", refresh.step_count},
+                             {"computed_step_count", refresh.computed_step_count}});
+}
+
 Status serve_job(JobService& service, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const Json job, describe_job(service, exchange, /*has_details=*/true));
   return exchange.send_json(job);
@@ -238,6 +260,8 @@ JobService::JobService(Gateway& gateway, WritableDataService& data)
   add_route("GET", "/v1/jobs/{job_id}/profile", serve_profile);
   add_route("DELETE", "/v1/jobs/{job_id}", serve_cancellation);
   add_route("POST", "/v1/jobs/{job_id}/completion", serve_completion);
+  add_route("POST", "/v1/datasets/{dataset}/refresh", serve_refresh);
+  add_usage_route(gateway.context, gateway.usage, data.get_catalog());
 }
 
 }  // namespace

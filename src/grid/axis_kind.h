@@ -26,6 +26,9 @@ enum class AxisKind : std::uint8_t {
   bin,
 };
 
+/// Names the calendar of an axis `calendar_day`, unless that is the standard one.
+inline constexpr const char* kPhaseCalendarAttribute = "source_calendar";
+
 /// The members of Grid.
 enum class GridAxis : std::uint8_t { time, level, lat, lon };
 

@@ -35,7 +35,7 @@ Result<IngestRecord> find_permitted_ingest(const DataSnapshot& snapshot,
 
 Status check_ingest_permission(const DataSnapshot& snapshot, const std::string& name,
                                bool discards_data, const User& user) {
-  NEARCUT_RETURN_IF_ERROR(check_dataset_access(snapshot, name, user));
+  NEARCUT_RETURN_IF_ERROR(check_restriction(snapshot, name, user));
   const DatasetRecord& record = snapshot.get_dataset(name);
   if (!discards_data) {
     return {};

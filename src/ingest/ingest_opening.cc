@@ -12,6 +12,7 @@
 #include "catalog/records/replica_counts.h"
 #include "grid/appended_attributes.h"
 #include "ingest/ingest_attempt.h"
+#include "ingest/saving_rules.h"
 
 namespace nearcut {
 namespace {
@@ -33,6 +34,7 @@ DataOrigin get_origin(bool is_synthetic) {
 std::string get_attempt_key(BeginIngestRequest request, const DatasetRecord& record) {
   // The permission does not change what the attempt writes, so it does not prevent joining it.
   request.clear_may_discard_data();
+  request.clear_is_dry_run();
   return get_ingest_key(fmt::format("{}-{}",
                                     compute_sha256(as_byte_span(request.SerializeAsString())),
                                     record.last_version() + 1 + record.abort_count()));
@@ -117,12 +119,14 @@ Result<Reservation> reserve_time_axis(MemoryBudget& budget, std::size_t step_cou
 
 IngestOpener::IngestOpener(DataCatalog& catalog, const Membership& membership,
                            VersionResolver& resolver, BlobService& blobs, CatalogCapacity capacity,
-                           MemoryBudget& metadata_memory, std::chrono::seconds ingest_timeout)
+                           StorageLimits limits, MemoryBudget& metadata_memory,
+                           std::chrono::seconds ingest_timeout)
     : catalog_(catalog),
       membership_(membership),
       resolver_(resolver),
       blobs_(blobs),
       capacity_(capacity),
+      limits_(limits),
       metadata_memory_(metadata_memory),
       renewal_interval_seconds_(
           std::clamp<std::int64_t>(ingest_timeout.count() / 4, 1, kMaxRenewalIntervalSeconds)) {}
@@ -138,6 +142,9 @@ Result<IngestOpener::Planner> IngestOpener::prepare_creation(
   dataset.version = record.last_version() + 1;
   dataset.free_segment_time = 0;
   dataset.version_stamps.clear();
+  if (!dataset.provenance) {
+    dataset.step_ids.clear();
+  }
   return [dataset = std::move(dataset), has_all_variables = request.has_all_variables()](
              const std::string& uuid, const std::string& generation) mutable {
     dataset.uuid = uuid;
@@ -163,8 +170,16 @@ Result<IngestOpener::Planner> IngestOpener::prepare_change(const DataSnapshot& s
         "dataset '{}' holds ingested data, to which synthetic steps cannot be appended",
         source.name);
   }
-  DatasetChange change{.removed_steps = {request.removed_time_begin(), request.removed_time_end()}};
-  if (change.removed_steps.empty()) {
+  DatasetChange change;
+  if (const IndexRange steps{request.removed_time_begin(), request.removed_time_end()};
+      !steps.empty()) {
+    change.removed_steps = {steps};
+  } else {
+    for (int index = 1; source.provenance && index < request.removed_step_edges_size();
+         index += 2) {
+      change.removed_steps.push_back(
+          {request.removed_step_edges(index - 1), request.removed_step_edges(index)});
+    }
     change.source = std::move(source);
   }
   NEARCUT_ASSIGN_OR_RETURN(auto base, resolver_.load_suffix(latest));
@@ -238,6 +253,8 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
   const bool is_change =
       request.is_change() || dataset.extents.size() > 1 || dataset.omitted_step_count > 0;
   NEARCUT_RETURN_IF_ERROR(check_ingest_permission(*base, name, /*discards_data=*/!is_change, user));
+  NEARCUT_RETURN_IF_ERROR(check_saving_rules(*base, capacity_.cache, request, dataset, is_change,
+                                             /*is_job=*/!job_id.empty(), user));
   if (request.has_synthetic_seed() && !has_synthetic_structure(dataset)) {
     return make_error(ErrorCode::invalid_argument,
                       "dataset '{}' lacks the grid or variables of synthetic data", name);
@@ -250,6 +267,8 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
                            is_change ? prepare_change(*base, std::move(dataset), request, user)
                                      : prepare_creation(record, std::move(dataset), request));
   IngestRecord proposal = plan_attempt(generate_record_id(), generate_record_id()).record;
+  proposal.set_user(user.name);
+  proposal.mutable_version()->set_lifetime_seconds(request.lifetime_seconds());
   if (proposal.change().discards_data()) {
     NEARCUT_RETURN_IF_ERROR(check_ingest_permission(*base, name, /*discards_data=*/true, user));
     if (!request.may_discard_data()) {
@@ -260,6 +279,12 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
   const auto plan_replicas = [&, count = request.replica_count()](const DataSnapshot& snapshot) {
     return plan_replica_count(snapshot, membership_, name, count, user);
   };
+  const std::string key = get_attempt_key(request, record);
+  if (!base->ingests.contains(key)) {
+    Transaction unused_transaction;
+    NEARCUT_RETURN_IF_ERROR(limits_.check_owner_quota(*base, proposal, unused_transaction));
+    NEARCUT_RETURN_IF_ERROR(limits_.check_space(*base, proposal));
+  }
   if (request.is_dry_run()) {
     NEARCUT_RETURN_IF_ERROR(plan_replicas(*base));
     return IngestState();
@@ -269,11 +294,9 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
     proposal.mutable_version()->set_is_synthetic(true);
   }
   proposal.set_renewal_time(get_record_time());
-  proposal.set_user(user.name);
   proposal.set_job_id(job_id);
   proposal.set_abort_count(record.abort_count());
 
-  const std::string key = get_attempt_key(std::move(request), record);
   const auto plan_opening = [&](const DataSnapshot& current) -> Result<PlannedWrite> {
     NEARCUT_ASSIGN_OR_RETURN(const Transaction placement, current.ingests.contains(key)
                                                               ? Transaction{}
@@ -285,6 +308,9 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
     NEARCUT_ASSIGN_OR_RETURN(PlannedWrite write, plan_attempt_opening(current, key, proposal));
     std::ranges::copy(placement.conditions, std::back_inserter(write.transaction.conditions));
     std::ranges::copy(placement.puts, std::back_inserter(write.transaction.puts));
+    if (!current.ingests.contains(key)) {
+      NEARCUT_RETURN_IF_ERROR(limits_.check_owner_quota(current, proposal, write.transaction));
+    }
     NEARCUT_RETURN_IF_ERROR(capacity_.check_transaction(
         write.transaction,
         proposal.change().is_append() ? CatalogGrowth::append : CatalogGrowth::ordinary));

@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "catalog/records/data_transactions.h"
+#include "ingest/storage_limits.h"
 #include "replica/blob_service.h"
 #include "replica/version_resolver.h"
 #include "service/catalog_memory.h"
@@ -13,8 +14,8 @@ namespace nearcut {
 class IngestOpener {
  public:
   IngestOpener(DataCatalog& catalog, const Membership& membership, VersionResolver& resolver,
-               BlobService& blobs, CatalogCapacity capacity, MemoryBudget& metadata_memory,
-               std::chrono::seconds ingest_timeout);
+               BlobService& blobs, CatalogCapacity capacity, StorageLimits limits,
+               MemoryBudget& metadata_memory, std::chrono::seconds ingest_timeout);
 
   /// Validates `request` against the latest version of its dataset, and begins an attempt or joins
   /// the open one of an equal request. The attempt can commit only as the successor of that
@@ -50,6 +51,7 @@ class IngestOpener {
   VersionResolver& resolver_;
   BlobService& blobs_;
   CatalogCapacity capacity_;
+  StorageLimits limits_;
   /// Covers the copies of time axes that concurrent calls of open_attempt() make.
   MemoryBudget& metadata_memory_;
   std::int64_t renewal_interval_seconds_;

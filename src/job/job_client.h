@@ -32,4 +32,8 @@ class JobClient {
   [[nodiscard]] virtual Result<Spool> spool_bytes(ByteSpan bytes) = 0;
 };
 
+[[nodiscard]] inline Status check_connection(const JobClient& client) {
+  return client.is_connected() ? Status{} : make_error(ErrorCode::cancelled, "the client has left");
+}
+
 }  // namespace nearcut

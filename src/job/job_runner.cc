@@ -128,6 +128,7 @@ class JobRunner {
                 (report_.has_partitions || (request_.cursor && report_.is_large)))) {
       services_.scheduler.broadcast_discard(report_.key);
     }
+    record_usage(/*is_counted=*/is_complete && !request_.partition_index);
     admission_.reset();
     if (has_slot_ && request_.partition_index) {
       set_client_bound(false);
@@ -147,6 +148,26 @@ class JobRunner {
         report_.key.user_name, get_job_state_name(report_.state), report_.dataset_name,
         report_.selected_bytes, report_.elapsed_seconds, is_complete ? "" : ": ",
         report_.error_message);
+  }
+
+  /// Each connection of a job adds what it has read and delivered, and one counts the job itself.
+  void record_usage(bool is_counted) {
+    if (!is_counted && coordinator_id_ == 0) {
+      return;
+    }
+    UsageRow usage;
+    usage.set_user(report_.key.user_name);
+    usage.set_user_id(report_.user_id);
+    usage.set_dataset(is_job_result_name(report_.dataset_name) ? "(job results)"
+                                                               : report_.dataset_name);
+    usage.set_query_count(is_counted ? 1 : 0);
+    usage.set_selected_bytes(is_counted ? report_.selected_bytes : 0);
+    usage.set_read_bytes(statistics_.read_bytes);
+    usage.set_delivered_bytes(client_.is_detached() ? 0 : result_bytes_);
+    for (const auto& [node_id, copy] : statistics_.copies_by_node_id) {
+      usage.set_cpu_microseconds(usage.cpu_microseconds() + copy.cpu_nanoseconds / 1000);
+    }
+    services_.usage.add_usage(usage);
   }
 
   Status plan_job() {

@@ -6,6 +6,7 @@
 #include "job/job_registry.h"
 #include "job/memory_checker.h"
 #include "job/partition_slots.h"
+#include "job/usage_meter.h"
 
 namespace nearcut {
 
@@ -35,6 +36,7 @@ struct JobServices {
   AdmissionService large_admission;
   PartitionSlots partition_slots;
   JobRegistry jobs;
+  UsageMeter usage{context};
   std::atomic<std::uint64_t> completed_selected_bytes = 0;
   std::atomic<std::uint64_t> delivered_bytes = 0;
 };

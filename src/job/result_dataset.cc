@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/records/dataset_validation.h"
+#include "job/result_step_ids.h"
 #include "result/output_attributes.h"
 #include "storage/segment_layout.h"
 
@@ -36,7 +37,7 @@ DatasetVariable make_variable(const StreamVariable& source) {
   return variable;
 }
 
-Provenance make_provenance(const QueryPlan& plan) {
+std::vector<std::string> list_input_names(const QueryPlan& plan) {
   std::set<std::string> names;
   for (const auto& dataset : plan.datasets) {
     names.insert(dataset->name);
@@ -45,19 +46,19 @@ Provenance make_provenance(const QueryPlan& plan) {
                    dataset->provenance->input_names.end());
     }
   }
-  return {plan.query_text, plan.pinned_versions, plan.computation_id, {names.begin(), names.end()}};
+  return {names.begin(), names.end()};
 }
 
 /// Outputs inherit these, and "nearcut_source_queries" gains a line with each save.
-Result<Attributes> make_attributes(const QueryPlan& plan) {
+Result<Attributes> make_attributes(const QueryPlan& plan, const Provenance& provenance) {
   Attributes attributes{{"title", fmt::format("Query result from dataset {}",
                                               plan.sources.front().scan.dataset->name)}};
   for (const Source& source : plan.sources) {
     add_provenance_attributes(source.scan.dataset->attributes, attributes);
   }
-  Json entry{{"versions", plan.pinned_versions}, {"computation_id", plan.computation_id}};
-  if (plan.query_text.size() <= kMaxAttributeQueryBytes) {
-    NEARCUT_ASSIGN_OR_RETURN(entry["query"], parse_json(plan.query_text, "the query"));
+  Json entry{{"versions", plan.pinned_versions}, {"computation_id", provenance.computation_id}};
+  if (provenance.query_text.size() <= kMaxAttributeQueryBytes) {
+    NEARCUT_ASSIGN_OR_RETURN(entry["query"], parse_json(provenance.query_text, "the query"));
   }
   add_provenance_attributes({{"nearcut_source_queries", format_json(entry)}}, attributes);
   return attributes;
@@ -79,13 +80,23 @@ Result<SegmentLayout> choose_layout(const Dataset& dataset, ResultUse use) {
 
 }  // namespace
 
+Status set_provenance(const QueryPlan& plan, const std::string& query_text,
+                      const std::string& computation_id, Dataset& dataset) {
+  Provenance provenance{query_text, plan.pinned_versions, computation_id, list_input_names(plan)};
+  NEARCUT_ASSIGN_OR_RETURN(dataset.attributes, make_attributes(plan, provenance));
+  dataset.provenance = std::move(provenance);
+  return {};
+}
+
 Result<Dataset> make_result_dataset(const QueryPlan& plan, std::string name, ResultUse use) {
   Dataset dataset{.name = std::move(name), .uuid = "0", .grid = plan.result_schema.grid};
   std::ranges::transform(plan.result_schema.variables, std::back_inserter(dataset.variables),
                          make_variable);
   dataset.extents = {{{0, get_step_count(dataset)}, "0"}};
-  dataset.provenance = make_provenance(plan);
-  NEARCUT_ASSIGN_OR_RETURN(dataset.attributes, make_attributes(plan));
+  NEARCUT_RETURN_IF_ERROR(set_provenance(plan, plan.query_text, plan.computation_id, dataset));
+  if (use == ResultUse::dataset) {
+    dataset.step_ids = compute_result_step_ids(plan, plan.stages.size());
+  }
   NEARCUT_ASSIGN_OR_RETURN(dataset.layout, choose_layout(dataset, use));
   NEARCUT_RETURN_IF_ERROR(validate_dataset(dataset));
   return dataset;

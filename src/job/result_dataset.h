@@ -20,4 +20,9 @@ enum class ResultUse : std::uint8_t {
 [[nodiscard]] Result<Dataset> make_result_dataset(const QueryPlan& plan, std::string name,
                                                   ResultUse use);
 
+/// Sets the provenance and the attributes of `dataset`. They name the inputs of `plan`, and the
+/// given query and computation, of whose result that of `plan` may be a part.
+[[nodiscard]] Status set_provenance(const QueryPlan& plan, const std::string& query_text,
+                                    const std::string& computation_id, Dataset& dataset);
+
 }  // namespace nearcut

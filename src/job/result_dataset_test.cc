@@ -23,6 +23,7 @@ class ResultDatasetTest : public ::testing::Test {
   ResultDatasetTest() {
     Dataset dataset = get_value(describe_synthetic_dataset(3653, 5, /*seed=*/1));
     dataset.name = "sst";
+    dataset.extents = {{{0, get_step_count(dataset)}, "first"}};
     datasets_["sst"] = std::make_shared<const Dataset>(std::move(dataset));
   }
 

@@ -12,7 +12,9 @@ constexpr std::array kRoleNames = {"read", "ingest", "register", "admin"};
 
 }  // namespace
 
-std::string_view get_role_name(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
+std::string_view get_role_name(Role role) {
+  return role == Role::any ? "any" : kRoleNames.at(static_cast<std::size_t>(role));
+}
 
 Result<Role> parse_role(std::string_view name) {
   const auto* match =

@@ -10,10 +10,10 @@
 
 namespace nearcut {
 
-/// `admin` includes the other roles.
-enum class Role : std::uint8_t { read, ingest, register_filters, admin };
+/// `admin` includes the other roles. Every user has `any`, which cannot be assigned.
+enum class Role : std::uint8_t { read, ingest, register_filters, admin, any };
 
-/// Returns "read", "ingest", "register" or "admin".
+/// Returns "read", "ingest", "register", "admin" or "any".
 [[nodiscard]] std::string_view get_role_name(Role role);
 [[nodiscard]] Result<Role> parse_role(std::string_view name);
 
@@ -34,7 +34,7 @@ struct User {
   bool is_unlimited = false;
 
   [[nodiscard]] bool has_role(Role role) const {
-    return roles.contains(role) || roles.contains(Role::admin);
+    return role == Role::any || roles.contains(role) || roles.contains(Role::admin);
   }
 };
 

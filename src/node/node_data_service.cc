@@ -146,7 +146,7 @@ class NodeDataService final : public WritableDataService {
     const IngestRoutes& ingest_routes = ingest_routes_.emplace(
         IngestRoutes{node.etcd, catalog_, node.catalog_lease, node.rpc,
                      IngestOpener(catalog_, node.membership, resolver_, blobs_, capacity,
-                                  opening_memory_, config.ingest_timeout),
+                                  StorageLimits(node), opening_memory_, config.ingest_timeout),
                      IngestCommitter(node.etcd, catalog_, node.catalog_lease, poller)});
     ingest_routes.add_routes(server);
     StepRemovalRoute{ingest_routes, resolver_}.add_route(server);

@@ -8,6 +8,7 @@
 #include "catalog/records/detached_jobs.h"
 #include "catalog/records/record_removal.h"
 #include "catalog/records/replica_counts.h"
+#include "catalog/records/saved_datasets.h"
 #include "catalog/records/suffix_records.h"
 #include "catalog/replication/backup.h"
 #include "replica/data_messages.h"
@@ -43,15 +44,27 @@ std::string get_timer_id(const VersionRecord& version) {
   return fmt::format("{}/{}", version.generation(), version.retirement_time());
 }
 
-/// Returns a timer for each record whose expiry discards data.
-std::map<std::string, ExpiryTimers::Timer> list_expiry_timers(const DataSnapshot& snapshot,
-                                                              const NodeConfig& config) {
+/// The timer of a version's lifetime continues after its retirement.
+std::string get_lifetime_timer_id(const VersionRecord& version) { return version.generation(); }
+
+/// Returns a timer for each record whose expiry discards data, and lists the latest versions that
+/// have a lifetime.
+std::map<std::string, ExpiryTimers::Timer> list_expiry_timers(
+    const DataSnapshot& snapshot, const NodeConfig& config,
+    std::vector<VersionRecord>& expiring_versions) {
   std::map<std::string, ExpiryTimers::Timer> timers;
   for (const auto& [key, ingest] : snapshot.ingests) {
     timers[get_timer_id(ingest)].timeout = config.ingest_timeout;
   }
-  std::ignore = snapshot.visit_retired_versions("", [&](const VersionRecord& version) {
-    if (version.is_extended()) {
+  std::ignore = snapshot.visit_versions("", [&](const VersionRecord& version) {
+    if (version.lifetime_seconds() > 0) {
+      timers[get_lifetime_timer_id(version)].timeout =
+          std::chrono::seconds(version.lifetime_seconds());
+      if (version.retirement_time() == 0 && version.tags().empty()) {
+        expiring_versions.push_back(version);
+      }
+    }
+    if (version.is_extended() || version.retirement_time() == 0) {
       return Status{};
     }
     ExpiryTimers::Timer& timer = timers[get_timer_id(version)];
@@ -150,8 +163,10 @@ RemovalFilter CatalogController::make_expiry_filter(const DataSnapshot& snapshot
     const VersionRetention retention{node_.config.version_retention,
                                      node_.config.discarded_retention};
     // An extended version stays readable without its record.
-    const bool is_due = version.is_extended() ? now > retention.get_expiry_time(version)
-                                              : expiry_timers_.is_expired(get_timer_id(version));
+    const bool is_due = version.is_extended()
+                            ? now > retention.get_expiry_time(version)
+                            : expiry_timers_.is_expired(get_timer_id(version)) ||
+                                  expiry_timers_.is_expired(get_lifetime_timer_id(version));
     return (is_due && !is_version_pinned(list_active_jobs(snapshot), version) &&
             (!is_version_retained(snapshot, version) ||
              is_restore_tag_obsolete(snapshot, version))) ||
@@ -162,8 +177,16 @@ RemovalFilter CatalogController::make_expiry_filter(const DataSnapshot& snapshot
 
 Status CatalogController::expire_records() {
   const auto snapshot = node_.catalog.get_snapshot();
-  expiry_timers_.set_timers(list_expiry_timers(*snapshot, node_.config));
+  std::vector<VersionRecord> expiring_versions;
+  expiry_timers_.set_timers(list_expiry_timers(*snapshot, node_.config, expiring_versions));
   NEARCUT_RETURN_IF_ERROR(expiry_timers_.synchronize_ages());
+  for (const VersionRecord& version : expiring_versions) {
+    if (expiry_timers_.is_expired(get_lifetime_timer_id(version))) {
+      NEARCUT_RETURN_IF_ERROR(node_.catalog.update_records([&](const DataSnapshot& current) {
+        return build_expiry_transaction(current, version, get_record_time());
+      }));
+    }
+  }
   if (Clock::now() - pruning_time_ >= kPruningInterval) {
     pruning_time_ = Clock::now();
     NEARCUT_RETURN_IF_ERROR(prune_removal_records(node_.etcd, get_record_time()));

@@ -151,20 +151,4 @@ void VersionResolver::add_to_cache(CacheEntry entry) {
   cache_.push_front(std::move(entry));
 }
 
-bool has_dataset_access(const DatasetRecord& record, const User& user) {
-  const auto& allowed_users = record.allowed_users();
-  return allowed_users.empty() || user.has_role(Role::admin) ||
-         std::find(allowed_users.begin(), allowed_users.end(), user.name) != allowed_users.end();
-}
-
-Status check_dataset_access(const DataSnapshot& snapshot, const std::string& name,
-                            const User& user) {
-  if (has_dataset_access(snapshot.get_dataset(name), user)) {
-    return {};
-  }
-  return make_error(ErrorCode::permission_denied,
-                    "dataset '{}' is restricted, and user '{}' has no access to it", name,
-                    user.name);
-}
-
 }  // namespace nearcut

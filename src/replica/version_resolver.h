@@ -8,6 +8,7 @@
 
 #include "base/single_flight.h"
 #include "catalog/records/record_removal.h"
+#include "catalog/records/saved_datasets.h"
 #include "catalog/replication/catalog_lease.h"
 #include "replica/blob_service.h"
 
@@ -88,11 +89,5 @@ class VersionResolver {
 /// The message lists the datasets that are not restricted.
 [[nodiscard]] tl::unexpected<Error> make_unknown_dataset_error(const DataSnapshot& snapshot,
                                                                const std::string& name);
-
-[[nodiscard]] bool has_dataset_access(const DatasetRecord& record, const User& user);
-
-/// Returns ErrorCode::permission_denied if dataset `name` is restricted to other users.
-[[nodiscard]] Status check_dataset_access(const DataSnapshot& snapshot, const std::string& name,
-                                          const User& user);
 
 }  // namespace nearcut

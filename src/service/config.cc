@@ -102,6 +102,7 @@ void read_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_count("user_queued_queries", config.user_queued_queries, /*minimum=*/0);
   reader.read_seconds("client_stall_timeout_seconds", config.client_stall_timeout);
   reader.read_seconds("unreadable_timeout_seconds", config.unreadable_timeout);
+  reader.read_byte_size("user_stored_bytes", config.user_stored_bytes);
   reader.read_count("user_requests_per_second", config.user_requests_per_second);
   reader.read_seconds("shutdown_grace_seconds", config.shutdown_grace_period);
   reader.read_count("cache_disk_percent", config.cache_disk_percent, /*minimum=*/0);
@@ -113,6 +114,7 @@ void read_settings(SettingsReader& reader, NodeConfig& config) {
 }
 
 void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
+  reader.read_byte_size("disk_capacity", config.disk_capacity_bytes);
   reader.read_byte_size("disk_read_bytes_per_second", config.disk_read_bytes_per_second);
   reader.read_byte_size("repair_bytes_per_second", config.repair_bytes_per_second);
   reader.read_byte_size("scrub_bytes_per_second", config.scrub_bytes_per_second);

@@ -51,6 +51,8 @@ struct NodeConfig {
   /// The defaults of UserLimits.
   std::int64_t user_running_queries = 16;
   std::int64_t user_queued_queries = 64;
+  /// Applies only to users without the role `ingest`.
+  std::uint64_t user_stored_bytes = 1024 * kGibibyte;
   std::chrono::milliseconds client_stall_timeout{60'000};
   std::chrono::milliseconds unreadable_timeout{30'000};
   std::int64_t user_requests_per_second = 200;
@@ -62,6 +64,8 @@ struct NodeConfig {
   /// How long the checkpoints of a job without a client stay on disk.
   std::chrono::seconds checkpoint_retention = std::chrono::days(1);
 
+  /// Determines the share of a storage node. 0 is the capacity of its file systems.
+  std::uint64_t disk_capacity_bytes = 0;
   /// Rates per storage node. 0 is unlimited.
   std::uint64_t disk_read_bytes_per_second = 0;
   std::uint64_t repair_bytes_per_second = 100 * kMebibyte;

@@ -14,7 +14,7 @@ constexpr std::size_t kWriteIdLength = 32;
 }  // namespace
 
 void add_write_token_routes(HttpServer& server, EtcdClient& etcd) {
-  for (const Role role : {Role::ingest, Role::register_filters, Role::admin}) {
+  for (const Role role : {Role::ingest, Role::register_filters, Role::admin, Role::any}) {
     server.add_route("GET", fmt::format("{}{}", kWriteTokenPath, get_role_name(role)), role,
                      [&etcd](HttpExchange& exchange) -> Status {
                        NEARCUT_ASSIGN_OR_RETURN(const WriteToken token, issue_write_token(etcd));

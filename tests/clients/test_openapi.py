@@ -138,7 +138,7 @@ def call_dataset_operations(call_operation):
     call_operation("readOpendapVersion", version=1, resource="sst.dds")
     call_operation("readOpendapVersion", version=2, resource="sst.dds", is_failure=True)
     call_operation("restrictDataset", {"allowed_users": ["ada"]}, dataset="sst")
-    for role in ("Ingest", "Register", "Admin"):
+    for role in ("Ingest", "Register", "Admin", "Any"):
         assert call_operation(f"get{role}WriteToken")
     call_operation("transferDataset", {"owner": "root"}, dataset="sst")
     call_operation("setReplicaCount", {"replica_count": 2}, dataset="sst")
@@ -155,6 +155,17 @@ def call_dataset_operations(call_operation):
         "the removal is committed",
     )
     assert call_operation("deleteDataset", dataset="sst", purge=True)["is_purged"]
+
+
+def call_saved_dataset_operations(call_operation, cluster):
+    cluster.run("user", "add", "ben", "--max-stored-bytes", "1TiB")
+    cluster.run("query", "--dataset", "sst", "--time-mean", "--save-as", "mean", "--expires", "1d")
+    assert call_operation("getDataset", dataset="mean")["provenance"]
+    for operation_id in ("grantAccess", "revokeAccess"):
+        call_operation(operation_id, {"users": ["ben"]}, dataset="mean")
+    assert not call_operation("refreshDataset", {}, dataset="mean")["is_changed"]
+    for group in ("user", "dataset"):
+        assert call_operation("getUsage", by=group, time="2020:")["usage"]
 
 
 def call_filter_operations(call_operation, cluster):
@@ -212,6 +223,7 @@ def test_requests_and_responses_of_every_operation_match_their_schemas():
         client = ValidatingClient(list_gateway_clients(cluster)[0])
 
         call_query_operations(client.call_operation)
+        call_saved_dataset_operations(client.call_operation, cluster)
         call_dataset_operations(client.call_operation)
         call_filter_operations(client.call_operation, cluster)
         call_user_operations(client.call_operation)

@@ -80,11 +80,13 @@ def test_every_route_refuses_invalid_credentials(tls_cluster):
             if route["role"] is None:
                 assert route["method"] == "GET" and not route["path"].startswith("/v1/"), route
                 continue
+            # test_saved_datasets.py covers the refusals of the routes that every user may call.
+            denied_tokens = [] if route["role"] == "any" else [tokens_without_role[route["role"]]]
             statuses = [
                 exchange_request(connection, route["path"], token, route["method"])[0]
-                for token in [*invalid_tokens, tokens_without_role[route["role"]]]
+                for token in [*invalid_tokens, *denied_tokens]
             ]
-            assert statuses == [401] * len(invalid_tokens) + [403], route
+            assert statuses == [401] * len(invalid_tokens) + [403] * len(denied_tokens), route
         connection.close()
 
 

@@ -3,6 +3,8 @@
 #include "base/hash.h"
 #include "catalog/records/dataset_codec.h"
 #include "catalog/records/dataset_versions.h"
+#include "catalog/records/saved_datasets.h"
+#include "catalog/records/stored_bytes.h"
 #include "grid/axis_kind.h"
 #include "grid/time_segments.h"
 
@@ -210,8 +212,8 @@ Result<Transaction> build_commit_transaction(const DataSnapshot& snapshot,
   NEARCUT_RETURN_IF_ERROR(check_ingest_base(snapshot, ingest));
   const VersionRecord& version = ingest.version();
   DatasetRecord record = snapshot.get_dataset(version.name());
-  const std::string owner =
-      record.has_latest() ? get_version_owner(record, record.last_version()) : ingest.user();
+  const std::string owner = get_ingest_owner(snapshot, ingest);
+  restrict_saved_dataset(version, owner, record);
   set_latest_version(record, version, owner, now);
   Transaction transaction = build_dataset_transaction(
       snapshot, version.name(), record, {now, /*is_extended=*/ingest.change().is_append()});

@@ -239,6 +239,13 @@ Result<Transaction> build_transfer_transaction(const DataSnapshot& snapshot, std
     return make_no_version_error(name);
   }
   DatasetRecord record = snapshot.get_dataset(name);
+  if (auto& users = *record.mutable_allowed_users();
+      record.has_saved_versions() && !users.empty()) {
+    const std::string former_owner = get_version_owner(record, record.last_version());
+    const auto is_owner = [&](const auto& user) { return user == owner || user == former_owner; };
+    users.erase(std::remove_if(users.begin(), users.end(), is_owner), users.end());
+    record.add_allowed_users(owner);
+  }
   record.clear_owners();
   record.add_owners()->set_user(owner);
   return build_dataset_transaction(snapshot, name, record, {});

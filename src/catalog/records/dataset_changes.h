@@ -58,7 +58,7 @@ namespace nearcut {
                                                           const std::string& tag, const User& user,
                                                           std::int64_t now);
 
-/// Makes `owner` the owner of all versions.
+/// Makes `owner` the owner of all versions. Access to a saved dataset moves with it.
 [[nodiscard]] Result<Transaction> build_transfer_transaction(const DataSnapshot& snapshot,
                                                              std::string_view name,
                                                              const std::string& owner);

@@ -50,7 +50,9 @@ class Splicer {
 
   SplicedDataset splice_steps() {
     const std::int64_t first_changed_index = find_first_changed_index();
-    result_.is_append = first_changed_index == base_count_;
+    // Each version of a saved result has its own provenance, so none is a prefix of another.
+    result_.is_append =
+        first_changed_index == base_count_ && base_.grid.time->is_dimension && !base_.provenance;
     result_.first_time_index =
         find_time_segment(base_, std::max<std::int64_t>(first_changed_index - 1, 0)).time.begin;
     distribute_steps();
@@ -64,13 +66,20 @@ class Splicer {
 
  private:
   [[nodiscard]] std::int64_t find_first_changed_index() const {
+    const std::int64_t first_removed_index =
+        removed_steps_.empty() ? base_count_ : removed_steps_.front().begin;
     if (source_steps_.empty()) {
-      return removed_steps_.begin;
+      return first_removed_index;
     }
     const std::vector<double>& times = base_.grid.time->values;
     const auto later =
         std::ranges::lower_bound(times, get_time_value(source_, source_steps_.begin));
-    return base_.omitted_step_count + (later - times.begin());
+    return std::min(base_.omitted_step_count + (later - times.begin()), first_removed_index);
+  }
+
+  [[nodiscard]] bool is_removed(std::int64_t index) const {
+    const auto range = std::ranges::upper_bound(removed_steps_, index, {}, &IndexRange::end);
+    return range != removed_steps_.end() && range->contains(index);
   }
 
   /// Takes the next steps of the source, at most `max_count`, that precede `time_value`.
@@ -95,8 +104,8 @@ class Splicer {
     if (!pending_steps_.empty() && get_time_value(source_, pending_steps_.begin) == time_value) {
       step.source_index = pending_steps_.begin++;
     }
-    result_.discards_data |= step.is_uploaded() || removed_steps_.contains(index);
-    if (!removed_steps_.contains(index)) {
+    result_.discards_data |= step.is_uploaded() || is_removed(index);
+    if (!is_removed(index)) {
       segments_.back().steps.push_back(step);
     }
   }
@@ -311,6 +320,7 @@ class Splicer {
     dataset = base_;
     truncate_dataset(dataset, result_.first_time_index);
     const auto time = std::make_shared<Axis>(*dataset.grid.time);
+    time->is_dimension = source_.grid.time->is_dimension;
     time->has_ambiguous_durations = source_.grid.time->has_ambiguous_durations;
     dataset.grid.time = time;
     for (const Segment& segment : segments_) {
@@ -333,7 +343,7 @@ class Splicer {
   /// Only a second step shows that the first one, from 1 to 31 January, is a month.
   void correct_first_bounds() {
     Grid& grid = result_.dataset.grid;
-    if (base_count_ != 1 || grid.time->upper_bounds.empty()) {
+    if (base_count_ != 1 || base_.provenance || grid.time->upper_bounds.empty()) {
       return;
     }
     Axis corrected = *grid.time;
@@ -357,7 +367,7 @@ class Splicer {
   const Dataset& base_;
   const Dataset& source_;
   const IndexRange source_steps_;
-  const IndexRange removed_steps_;
+  const std::vector<IndexRange>& removed_steps_;
   const std::string& generation_;
   const std::int64_t base_count_ = get_step_count(base_);
   const std::int64_t depth_ = base_.layout.segment_shape.time;
@@ -376,7 +386,8 @@ class Splicer {
 }  // namespace
 
 bool can_splice_suffix(const Dataset& suffix, const DatasetChange& change) {
-  return change.source && have_same_types(suffix.variables, change.source->variables) &&
+  return change.source && !change.source->provenance &&
+         have_same_types(suffix.variables, change.source->variables) &&
          suffix.grid.time->values.back() <
              get_time_value(*change.source, change.source->extents.back().time.begin);
 }
@@ -386,6 +397,10 @@ SplicedDataset splice_dataset(Dataset base, const DatasetChange& change,
   if (change.source) {
     adopt_variables(base, change.source->variables);
     base.source_profile = change.source->source_profile;
+    if (change.source->provenance) {
+      base.provenance = change.source->provenance;
+      base.attributes = change.source->attributes;
+    }
   }
   return Splicer(base, change, generation).splice_steps();
 }

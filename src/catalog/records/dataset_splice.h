@@ -14,8 +14,8 @@ struct DatasetChange {
   /// The steps of its last extent replace those with equal times, or are inserted. Its variables
   /// begin with those of the base. One that has no shards in that extent keeps its values.
   std::optional<Dataset> source;
-  /// Time indices of the base.
-  IndexRange removed_steps;
+  /// Ascending time indices of the base, none of which the source has.
+  std::vector<IndexRange> removed_steps;
 };
 
 struct SplicedDataset {

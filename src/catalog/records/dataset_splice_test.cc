@@ -8,6 +8,7 @@
 
 #include "catalog/records/dataset_codec.h"
 #include "catalog/records/test_support.h"
+#include "grid/step_ids.h"
 #include "grid/time_segments.h"
 #include "storage/shard_descriptor.h"
 
@@ -28,8 +29,10 @@ class SpliceModel {
   /// Returns the number of segments that the commit rewrites.
   std::int64_t apply_change(const DatasetChange& change) {
     const std::string generation = fmt::format("g{:04}", ++change_count_);
-    for (auto index = change.removed_steps.begin; index < change.removed_steps.end; ++index) {
-      writes_.erase(get_time_value(dataset, index));
+    for (const IndexRange steps : change.removed_steps) {
+      for (auto index = steps.begin; index < steps.end; ++index) {
+        writes_.erase(get_time_value(dataset, index));
+      }
     }
     const SplicedDataset spliced = splice_dataset(dataset, change, generation);
     dataset = parse_dataset(serialize_dataset(spliced.dataset)).value();
@@ -62,6 +65,7 @@ class SpliceModel {
       const ShardDescriptor shard =
           describe_shard(dataset, 0, {find_time_segment(dataset, index).position}, extent);
       ASSERT_EQ(get_time_value(dataset, index), time_value);
+      ASSERT_EQ(get_step_id(dataset, index), compute_step_id(generation));
       ASSERT_TRUE(stored_steps_.at({extent.generation, index++ + extent.stored_offset}) ==
                   std::pair(shard, Step(time_value, generation)));
     }
@@ -110,7 +114,7 @@ TEST(DatasetSpliceTest, RandomChangesLeaveEveryStepInTheShardThatHoldsIt) {
         model.truncate_steps(step_count - size);
       } else if (kind < 3 && size < step_count) {
         model.apply_change(
-            {.removed_steps = shift_range({0, size}, draw_below(step_count - size + 1))});
+            {.removed_steps = {shift_range({0, size}, draw_below(step_count - size + 1))}});
       } else if (kind < 5) {
         model.apply_change(make_append(model.dataset, size));
       } else {
@@ -118,7 +122,15 @@ TEST(DatasetSpliceTest, RandomChangesLeaveEveryStepInTheShardThatHoldsIt) {
         while (std::ssize(days) < size) {
           days.push_back(days.back() + 1 + (draw_below(6) == 0 ? draw_below(20) : 0));
         }
-        model.apply_change(make_change(model.dataset, days));
+        DatasetChange change = make_change(model.dataset, days);
+        // A refresh also removes steps.
+        for (std::int64_t index = 1; kind == 7 && index < step_count; ++index) {
+          if (draw_below(5) == 0 && std::ranges::count(change.source->grid.time->values,
+                                                       get_time_value(model.dataset, index)) == 0) {
+            append_index(index, change.removed_steps);
+          }
+        }
+        model.apply_change(change);
       }
       ASSERT_NO_FATAL_FAILURE(model.check_contents());
     }
@@ -130,7 +142,7 @@ TEST(DatasetSpliceTest, ChangingOneDayOfThirtyYearsRewritesOneSegment) {
   const std::int64_t segment_count = get_segment_count(model.dataset);
 
   EXPECT_EQ(model.apply_change(make_change(model.dataset, {-5000})), 1);
-  EXPECT_EQ(model.apply_change({.removed_steps = {949, 950}}), 1);
+  EXPECT_EQ(model.apply_change({.removed_steps = {{949, 950}}}), 1);
   EXPECT_EQ(model.apply_change(make_change(model.dataset, {-10'000})), 1);
   EXPECT_EQ(model.apply_change(make_change(model.dataset, {-20'000})), 1);
 

@@ -206,13 +206,18 @@ bool has_same_cells(const Axis& left, const Axis& right) {
   return get_cells(left) == get_cells(right);
 }
 
-Status validate_removal(const Dataset& base, IndexRange steps) {
-  const std::int64_t step_count = get_step_count(base);
-  if (steps.empty() || intersect_ranges(steps, {0, step_count}) != steps) {
-    return make_error(ErrorCode::invalid_argument, "dataset '{}' has no time indices {}:{}",
-                      base.name, steps.begin, steps.end);
+Status validate_removal(const Dataset& base, const DatasetChange& change) {
+  IndexRange remaining{0, get_step_count(base)};
+  std::int64_t removed_count = 0;
+  for (const IndexRange steps : change.removed_steps) {
+    if (steps.empty() || intersect_ranges(steps, remaining) != steps) {
+      return make_error(ErrorCode::invalid_argument, "dataset '{}' has no time indices {}:{}",
+                        base.name, steps.begin, steps.end);
+    }
+    remaining.begin = steps.end;
+    removed_count += steps.size();
   }
-  if (steps.size() == step_count) {
+  if (removed_count == remaining.end) {
     return make_error(ErrorCode::invalid_argument,
                       "this would remove every time step of dataset '{0}'; to do that, run "
                       "`nearcut dataset delete {0}`",
@@ -302,8 +307,9 @@ Status validate_dataset(const Dataset& dataset) {
 }
 
 Status validate_change(const Dataset& base, const DatasetChange& change) {
+  NEARCUT_RETURN_IF_ERROR(validate_removal(base, change));
   if (!change.source) {
-    return validate_removal(base, change.removed_steps);
+    return {};
   }
   const Dataset& appended = *change.source;
   const Grid& grid = appended.grid;
@@ -326,7 +332,8 @@ Status validate_change(const Dataset& base, const DatasetChange& change) {
       {"grid",
        base.grid.calendar == grid.calendar && has_same_cells(*base.grid.level, *grid.level) &&
            has_same_cells(*base.grid.lat, *grid.lat) && has_same_cells(*base.grid.lon, *grid.lon)},
-      {"time axis", base.grid.time->is_dimension && base.grid.time->name == grid.time->name &&
+      {"time axis", (base.grid.time->is_dimension || !base.grid.time->lower_bounds.empty()) &&
+                        grid.time->is_dimension && base.grid.time->name == grid.time->name &&
                         base.grid.time->lower_bounds.empty() == grid.time->lower_bounds.empty()},
   };
   for (const auto& [property, is_equal] : comparisons) {

@@ -16,7 +16,7 @@ namespace nearcut {
 [[nodiscard]] Status validate_dataset(const Dataset& dataset);
 
 /// Checks that the source of `change`, a valid dataset, has the grid, layout, variables, units and
-/// flags of `base`, or else that the change removes some but not all steps.
+/// flags of `base`, and that the change does not remove all steps.
 [[nodiscard]] Status validate_change(const Dataset& base, const DatasetChange& change);
 
 enum class DataOrigin : std::uint8_t { ingested, synthetic };

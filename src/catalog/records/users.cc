@@ -17,23 +17,25 @@ struct LimitField {
   const char* key;
   std::optional<std::int64_t> UserLimits::* member;
   std::int64_t minimum;
+  std::int64_t maximum = INT32_MAX;
 };
 
 constexpr auto kLimitFields = std::to_array<LimitField>({
     {"max_running_queries", &UserLimits::max_running_queries, 1},
     {"max_queued_queries", &UserLimits::max_queued_queries, 0},
     {"max_requests_per_second", &UserLimits::max_requests_per_second, 1},
+    {"max_stored_bytes", &UserLimits::max_stored_bytes, 0, std::int64_t{1} << 60},
 });
 
 void read_limits(JsonObjectReader& reader, UserLimits& limits) {
-  for (const auto& [key, member, minimum] : kLimitFields) {
+  for (const auto& [key, member, minimum, maximum] : kLimitFields) {
     if (const Json* value = reader.find_member(key); value != nullptr && *value == "default") {
       (limits.*member).reset();
     } else if (const auto limit = reader.get_optional<std::int64_t>(key)) {
       limits.*member = limit;
-      if (*limit < minimum || *limit > INT32_MAX) {
+      if (*limit < minimum || *limit > maximum) {
         reader.record_error(
-            fmt::format("{}={} is outside the range {} to {}", key, *limit, minimum, INT32_MAX));
+            fmt::format("{}={} is outside the range {} to {}", key, *limit, minimum, maximum));
       }
     }
   }
@@ -94,6 +96,13 @@ Status apply_user_changes(const Json& changes, UserRecord& record) {
   }
   read_limits(reader, record.user.limits);
   return reader.check_members();
+}
+
+std::optional<std::uint64_t> find_quota(const User& user, std::uint64_t default_bytes) {
+  if (user.limits.max_stored_bytes) {
+    return *user.limits.max_stored_bytes;
+  }
+  return user.has_role(Role::ingest) ? std::nullopt : std::optional(default_bytes);
 }
 
 std::string get_user_key(std::string_view name) { return fmt::format("{}{}", kUsersPrefix, name); }

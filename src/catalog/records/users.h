@@ -36,6 +36,11 @@ struct UserRecord {
 /// limit "default" removes a limit.
 [[nodiscard]] Status apply_user_changes(const Json& changes, UserRecord& record);
 
+/// Returns the bytes that the datasets of `user` may take. `default_bytes` applies to a user who
+/// has neither a limit nor the role `ingest`.
+[[nodiscard]] std::optional<std::uint64_t> find_quota(const User& user,
+                                                      std::uint64_t default_bytes);
+
 [[nodiscard]] std::string get_user_key(std::string_view name);
 [[nodiscard]] std::string serialize_user_record(const UserRecord& record);
 [[nodiscard]] Result<UserRecord> parse_user_record(const KeyValue& entry);

@@ -7,6 +7,7 @@
 #include "catalog/records/data_transactions.h"
 #include "catalog/records/dataset_validation.h"
 #include "catalog/records/ingest_parts.h"
+#include "catalog/records/saved_datasets.h"
 #include "client/ingest/fingerprint.h"
 #include "client/ingest/overlap_check.h"
 #include "client/ingest/segment_upload.h"
@@ -233,8 +234,15 @@ class SourceIngest {
   }
 
   Status prepare_change() {
-    NEARCUT_ASSIGN_OR_RETURN(const Dataset existing,
+    NEARCUT_ASSIGN_OR_RETURN(Dataset existing,
                              fetch_dataset_suffix(connection_, options_.dataset_name));
+    if (existing.provenance) {
+      return make_saved_change_error(existing.name);
+    }
+    // The extent of a time reduction becomes the first step of a series.
+    auto time = std::make_shared<Axis>(*existing.grid.time);
+    time->is_dimension |= !time->lower_bounds.empty();
+    existing.grid.time = std::move(time);
     if (!is_dimension_of_kind(*existing.grid.time, AxisKind::time)) {
       return make_error(ErrorCode::invalid_argument, "dataset '{}' has no time axis to append to",
                         existing.name);

@@ -19,12 +19,13 @@ constexpr Clock::duration kMaxPollInterval = std::chrono::seconds(2);
 
 }  // namespace
 
-Result<Json> submit_detached_job(const Connection& connection, Json request) {
+Result<Json> submit_detached_job(const Connection& connection, Json request,
+                                 const std::string& path) {
   request["request_id"] = generate_random_hex(kRequestIdBytes);
   const std::string body = format_json(request);
   NEARCUT_ASSIGN_OR_RETURN(const HttpResponse response,
                            send_during_failover(connection, {.method = "POST",
-                                                             .url = "/v1/jobs",
+                                                             .url = path,
                                                              .content_type = kJsonContentType,
                                                              .body = as_byte_span(body)}));
   return parse_json(response.body, "the gateway's response");

@@ -7,9 +7,10 @@
 
 namespace nearcut {
 
-/// Sends `request`, the body of POST /v1/jobs without a request id, until a gateway has
-/// acknowledged it. Its repetitions create one job. Returns the job's status.
-[[nodiscard]] Result<Json> submit_detached_job(const Connection& connection, Json request);
+/// Sends `request`, the body of a POST to `path` without a request id, until a gateway has
+/// acknowledged it. Its repetitions create one job. Returns the response.
+[[nodiscard]] Result<Json> submit_detached_job(const Connection& connection, Json request,
+                                               const std::string& path = "/v1/jobs");
 
 /// Returns the status of a detached job once it has completed, or the job's error. Waits for as
 /// long as the cluster is unavailable. `on_progress` receives each earlier status, or the error of

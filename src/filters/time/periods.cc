@@ -6,6 +6,7 @@
 #include <set>
 
 #include "filters/time/time_axis.h"
+#include "grid/axis_kind.h"
 
 namespace nearcut {
 namespace {
@@ -66,9 +67,13 @@ Axis make_phase_axis(Calendar calendar, PeriodUnit unit, const std::vector<doubl
     months.values.push_back(date.month);
     days.values.push_back(date.day);
   }
+  Attributes attributes = {{"long_name", "calendar day"}};
+  if (calendar != Calendar::standard) {
+    attributes[kPhaseCalendarAttribute] = std::string(get_calendar_name(calendar));
+  }
   return {.name = "calendar_day",
           .values = numbers,
-          .attributes = {{"long_name", "calendar day"}},
+          .attributes = std::move(attributes),
           .auxiliary_coordinates = {months, days}};
 }
 

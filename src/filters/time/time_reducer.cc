@@ -124,7 +124,7 @@ class TimeReducerPlan final : public TimeReductionPlan {
     return {};
   }
 
-  const TimeGroups& get_groups() const override { return reduction.groups; }
+  const TimeReduction& get_reduction() const override { return reduction; }
   std::span<const std::int32_t> get_segment_ordinals() const override { return ordinals; }
 
   Block extract_partial(const Region& output_region, ByteSpan partial,

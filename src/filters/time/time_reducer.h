@@ -31,7 +31,8 @@ class TimeReductionPlan : public FilterPlan {
  public:
   using FilterPlan::FilterPlan;
 
-  [[nodiscard]] virtual const TimeGroups& get_groups() const = 0;
+  [[nodiscard]] virtual const TimeReduction& get_reduction() const = 0;
+  [[nodiscard]] const TimeGroups& get_groups() const { return get_reduction().groups; }
   /// Returns compute_segment_ordinals() of the input. The bits of the output are canonical if each
   /// input window is a node of the trie of these ordinals, and partials merge in that trie.
   [[nodiscard]] virtual std::span<const std::int32_t> get_segment_ordinals() const = 0;

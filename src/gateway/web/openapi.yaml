@@ -4,7 +4,9 @@ info:
   version: "1"
   description: >-
     The HTTP API of a nearcut cluster. A gateway serves every operation except the two shard uploads,
-    which go to storage nodes. `x-role` is the role that an operation needs. Within /v1, responses
+    which go to storage nodes. `x-role` is the role that an operation needs. With `any`, a dataset's
+    operation needs `ingest` unless the user has saved that dataset.
+    Within /v1, responses
     may gain members. A request with an unknown member is refused.
   license: {name: Apache 2.0, identifier: Apache-2.0}
 security:
@@ -140,6 +142,13 @@ paths:
       summary: *write_token_summary
       x-role: register
       responses: *write_token_responses
+  /v1/write-tokens/any:
+    get:
+      operationId: getAnyWriteToken
+      tags: [Writes]
+      summary: *write_token_summary
+      x-role: any
+      responses: *write_token_responses
   /v1/write-tokens/admin:
     get:
       operationId: getAdminWriteToken
@@ -181,7 +190,7 @@ paths:
       operationId: deleteDataset
       tags: [Datasets]
       summary: Delete a dataset
-      x-role: ingest
+      x-role: any
       parameters:
         - {name: purge, in: query, description: Also ends the retention of its versions, schema: *flag}
         - &write_token
@@ -210,7 +219,7 @@ paths:
       operationId: listVersions
       tags: [Datasets]
       summary: List the versions that can be restored, also of a deleted dataset
-      x-role: ingest
+      x-role: any
       parameters: [*dataset]
       responses:
         "200":
@@ -240,7 +249,7 @@ paths:
       operationId: restoreVersion
       tags: [Datasets]
       summary: Publish the contents of a readable version as the latest version
-      x-role: ingest
+      x-role: any
       parameters: [*dataset, *write_token]
       requestBody:
         required: true
@@ -327,7 +336,7 @@ paths:
       operationId: tagVersion
       tags: [Datasets]
       summary: Name a version, by default the latest, which then never expires
-      x-role: ingest
+      x-role: any
       parameters: [*write_token]
       requestBody:
         required: true
@@ -343,7 +352,7 @@ paths:
       operationId: removeTag
       tags: [Datasets]
       summary: Remove a tag, so that its version can expire
-      x-role: ingest
+      x-role: any
       parameters: [*write_token]
       responses:
         "204": {description: Success}
@@ -427,6 +436,101 @@ paths:
                 type: object
                 required: [allowed_users, exists]
                 properties: {allowed_users: *texts, exists: *flag}
+        default: *error
+  /v1/datasets/{dataset}/grant:
+    post:
+      operationId: grantAccess
+      tags: [Datasets]
+      summary: Share a saved result with users who may read its inputs
+      x-role: any
+      parameters: [*dataset, *write_token]
+      requestBody: &grantees
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [users], properties: {users: *texts}}
+      responses: &grant_responses
+        "200":
+          description: The dataset's users
+          content:
+            application/json:
+              schema: {type: object, required: [allowed_users], properties: {allowed_users: *texts}}
+        default: *error
+  /v1/datasets/{dataset}/revoke:
+    post:
+      operationId: revokeAccess
+      tags: [Datasets]
+      summary: Stop sharing a saved result with users
+      x-role: any
+      parameters: [*dataset, *write_token]
+      requestBody: *grantees
+      responses: *grant_responses
+  /v1/datasets/{dataset}/refresh:
+    post:
+      operationId: refreshDataset
+      tags: [Datasets]
+      summary: Submit the detached job that brings a saved result up to date, unless it is
+      x-role: read
+      parameters: [*dataset]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                request_id: {description: Repetitions with one id create one job, type: string}
+      responses:
+        "200":
+          description: The job publishes the next version when it completes
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, version, is_changed, job_id, step_count, computed_step_count]
+                properties:
+                  name: *text
+                  version: {description: The latest version before the job, type: integer}
+                  is_changed: *flag
+                  job_id: {type: [string, "null"]}
+                  step_count: *count
+                  computed_step_count: *count
+        default: *error
+  /v1/usage:
+    get:
+      operationId: getUsage
+      tags: [Users]
+      summary: Return the bytes and the CPU time of the user; for an administrator, of all users
+      x-role: any
+      parameters:
+        - {name: by, in: query, schema: &usage_group {type: string, enum: [user, dataset]}}
+        - {name: time, in: query, description: "A month, a year, or FIRST:LAST", schema: *text}
+      responses:
+        "200":
+          description: A row for each user or dataset
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [by, usage, unreachable_gateways]
+                properties:
+                  by: *usage_group
+                  unreachable_gateways: *texts
+                  usage:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        user: *text
+                        dataset: *text
+                        query_count: *count
+                        selected_bytes: *count
+                        read_bytes: *count
+                        delivered_bytes: *count
+                        cpu_seconds: {type: number}
+                        stored_bytes: *count
+                        retained_bytes: *count
+                        max_stored_bytes: {type: [integer, "null"]}
         default: *error
   /v1/datasets/{dataset}/metadata:
     get:
@@ -942,6 +1046,7 @@ components:
         segment_count: *count
         selected_bytes: *count
         chunk_bytes: *count
+        cached_bytes: *count
         is_small: *flag
         task_count: *count
         stages:
@@ -1140,6 +1245,7 @@ components:
               values: &numbers {type: array, items: *number}
               lower_bounds: *numbers
               upper_bounds: *numbers
+              auxiliary_coordinates: {type: object, additionalProperties: *numbers}
         variables:
           type: object
           additionalProperties:
@@ -1164,6 +1270,15 @@ components:
         readable_versions: *counts
         owner: {description: Empty if none is recorded, type: string}
         allowed_users: *texts
+        expiry_time: {type: [string, "null"]}
+        provenance:
+          description: Null unless the dataset is a saved result
+          type: [object, "null"]
+          properties:
+            query: {type: object}
+            versions: {type: object, additionalProperties: *count}
+            computation_id: *text
+            input_names: {description: Includes the inputs of its inputs, type: array, items: *text}
     Segment:
       type: object
       required: [segment_id, nodes, files]
@@ -1211,6 +1326,7 @@ components:
         max_running_queries: *count
         max_queued_queries: *count
         max_requests_per_second: *count
+        max_stored_bytes: *count
     UserChanges:
       type: object
       properties:
@@ -1222,6 +1338,7 @@ components:
         max_running_queries: &limit {oneOf: [*count, const: default]}
         max_queued_queries: *limit
         max_requests_per_second: *limit
+        max_stored_bytes: *limit
     Cluster:
       type: object
       required: [is_healthy, nodes, replication]

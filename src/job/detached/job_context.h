@@ -33,6 +33,7 @@ class DetachedClient final : public JobClient {
   [[nodiscard]] const User& get_user() const override { return user_; }
   [[nodiscard]] bool is_connected() const override { return true; }
   [[nodiscard]] bool is_new_job() const override { return is_new_job_; }
+  [[nodiscard]] bool is_detached() const override { return true; }
   Status reserve_memory(std::size_t byte_count,
                         const std::function<Status()>& check_interruption) override;
   Status release_memory() override;

@@ -139,7 +139,9 @@ class JobDriver::Try {
         return false;
       }
     }
-    NEARCUT_ASSIGN_OR_RETURN(BeginIngestRequest request, make_attempt_request(plan, job_));
+    NEARCUT_ASSIGN_OR_RETURN(
+        BeginIngestRequest request,
+        make_attempt_request(context_.data.get_version_resolver(), plan, job_));
     const Result<IngestState> state = context_.data.get_ingest_opener().open_attempt(
         std::move(request), user_, {.write_id = generate_record_id()}, job_.job_id());
     NEARCUT_RETURN_IF_ERROR(state);

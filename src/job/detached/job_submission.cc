@@ -17,11 +17,6 @@ constexpr std::int64_t kMaxLifetimeSeconds = std::int64_t{100} * 366 * 24 * 3600
 constexpr std::int64_t kMaxUserJobCount = 200;
 constexpr std::uint64_t kMaxUserQueryBytes = 32 * kMebibyte;
 
-Result<std::string> resolve_saved_name(const std::string& name, const User& user) {
-  const std::string prefix = user.name + '.';
-  return user.has_role(Role::ingest) || name.starts_with(prefix) ? name : prefix + name;
-}
-
 Status check_user_limits(const DataSnapshot& snapshot, const User& user,
                          std::uint64_t query_bytes) {
   std::int64_t job_count = 0;
@@ -82,20 +77,26 @@ Status store_job(DetachedContext& context, JobClient& client, JobSubmission subm
   job.set_output_last_version(output.last_version());
   job.set_output_abort_count(output.abort_count());
 
-  const InterruptionCheck check_client = [&]() -> Status {
-    return client.is_connected() ? Status{}
-                                 : make_error(ErrorCode::cancelled, "the client has left");
-  };
+  if (submission.refreshed_version.value_or(output.latest().version()) !=
+      output.latest().version()) {
+    return make_error(ErrorCode::failed_precondition,
+                      "dataset '{}' was changed or deleted meanwhile; repeat the refresh",
+                      job.output_name());
+  }
+
+  const InterruptionCheck check_client = [&] { return check_connection(client); };
   NEARCUT_ASSIGN_OR_RETURN(auto planner, RequestPlanner::create(context.services.plans, client,
                                                                 std::move(submission.query_text)));
   NEARCUT_ASSIGN_OR_RETURN(
       const CheckedJob checked,
       context.services.memory_checker.create_checked_job(
-          client, [&] { return planner.create_plan({}, check_client); }, check_client));
+          client, [&] { return planner.create_plan(submission.pinned_versions, check_client); },
+          check_client));
   NEARCUT_RETURN_IF_ERROR(check_memory_demands(checked.demands));
   const QueryPlan& plan = checked.job->get_plan();
   record_plan(plan, job);
-  NEARCUT_ASSIGN_OR_RETURN(BeginIngestRequest request, make_attempt_request(plan, job));
+  NEARCUT_ASSIGN_OR_RETURN(BeginIngestRequest request,
+                           make_attempt_request(context.data.get_version_resolver(), plan, job));
   request.set_is_dry_run(true);
   NEARCUT_RETURN_IF_ERROR(
       context.data.get_ingest_opener().open_attempt(std::move(request), user, {}, job.job_id()));
@@ -117,6 +118,15 @@ Status store_job(DetachedContext& context, JobClient& client, JobSubmission subm
 
 }  // namespace
 
+std::string read_request_id(JsonObjectReader& reader) {
+  std::string request_id =
+      reader.get_optional<std::string>("request_id").value_or(generate_record_id());
+  if (request_id.empty() || request_id.size() > kMaxRequestIdBytes) {
+    reader.record_error(fmt::format("'request_id' must have 1 to {} bytes", kMaxRequestIdBytes));
+  }
+  return request_id;
+}
+
 Result<JobSubmission> parse_job_submission(const Json& document) {
   JsonObjectReader reader(document, "the job request");
   JobSubmission submission;
@@ -125,11 +135,7 @@ Result<JobSubmission> parse_job_submission(const Json& document) {
   } else {
     reader.record_error("'query' is required");
   }
-  submission.request_id =
-      reader.get_optional<std::string>("request_id").value_or(generate_record_id());
-  if (submission.request_id.empty() || submission.request_id.size() > kMaxRequestIdBytes) {
-    reader.record_error(fmt::format("'request_id' must have 1 to {} bytes", kMaxRequestIdBytes));
-  }
+  submission.request_id = read_request_id(reader);
   submission.connection_count =
       reader.get_in_range<std::int64_t>("connections", 1, kMaxConnectionCount)
           .value_or(kAutomaticConnectionCount);
@@ -158,7 +164,10 @@ Result<std::string> submit_job(DetachedContext& context, JobClient& client,
   job.set_output_lifetime_seconds(kJobRetention.count());
   if (submission.dataset_name) {
     NEARCUT_ASSIGN_OR_RETURN(*job.mutable_output_name(),
-                             resolve_saved_name(*submission.dataset_name, user));
+                             submission.refreshed_version
+                                 ? *submission.dataset_name
+                                 : resolve_saved_name(*submission.dataset_name, user));
+    job.set_refreshed_computation_id(submission.refreshed_computation_id);
     job.set_may_replace_output(submission.may_replace);
     job.set_output_lifetime_seconds(submission.lifetime_seconds);
   }

@@ -14,7 +14,15 @@ struct JobSubmission {
   std::optional<std::string> dataset_name;
   bool may_replace = false;
   std::int64_t lifetime_seconds = 0;
+  /// For a refresh: the version that the result replaces, and those of the inputs.
+  std::optional<std::int64_t> refreshed_version;
+  PinnedVersions pinned_versions;
+  /// See ActiveJobRecord.
+  std::string refreshed_computation_id;
 };
+
+/// Reads the optional member "request_id". Returns a random id without it.
+[[nodiscard]] std::string read_request_id(JsonObjectReader& reader);
 
 /// Parses the body of POST /v1/jobs.
 [[nodiscard]] Result<JobSubmission> parse_job_submission(const Json& document);

@@ -5,6 +5,7 @@
 
 #include "catalog/records/dataset_codec.h"
 #include "catalog/records/detached_jobs.h"
+#include "job/dataset_refresh.h"
 #include "job/plan_description.h"
 #include "job/result_dataset.h"
 #include "storage/segment_layout.h"
@@ -52,9 +53,24 @@ void fit_layout(const Tiling& tiling, ResultUse use, Dataset& dataset) {
   }
 }
 
-}  // namespace
+Status describe_refresh(VersionResolver& resolver, const QueryPlan& plan,
+                        const ActiveJobRecord& job, BeginIngestRequest& request) {
+  NEARCUT_ASSIGN_OR_RETURN(const VersionRecord record,
+                           resolver.find_version(job.output_name(), job.output_last_version()));
+  NEARCUT_ASSIGN_OR_RETURN(const auto stored, resolver.load_version(record));
+  NEARCUT_ASSIGN_OR_RETURN(const DatasetChange change,
+                           make_refresh_change(*stored, plan, job.refreshed_computation_id()));
+  request.set_dataset(change.source ? serialize_dataset(*change.source) : "");
+  request.set_is_change(true);
+  for (const IndexRange steps : change.removed_steps) {
+    request.add_removed_step_edges(steps.begin);
+    request.add_removed_step_edges(steps.end);
+  }
+  return {};
+}
 
-Result<BeginIngestRequest> make_attempt_request(const QueryPlan& plan, const ActiveJobRecord& job) {
+Status describe_creation(const QueryPlan& plan, const ActiveJobRecord& job,
+                         BeginIngestRequest& request) {
   const ResultUse use =
       is_job_result_name(job.output_name()) ? ResultUse::download : ResultUse::dataset;
   NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, make_result_dataset(plan, job.output_name(), use));
@@ -64,8 +80,18 @@ Result<BeginIngestRequest> make_attempt_request(const QueryPlan& plan, const Act
     dataset.attributes = make_job_result_attributes(std::move(description));
   }
   fit_layout(plan.result_tiling, use, dataset);
-  BeginIngestRequest request;
   request.set_dataset(serialize_dataset(dataset));
+  return {};
+}
+
+}  // namespace
+
+Result<BeginIngestRequest> make_attempt_request(VersionResolver& resolver, const QueryPlan& plan,
+                                                const ActiveJobRecord& job) {
+  BeginIngestRequest request;
+  NEARCUT_RETURN_IF_ERROR(job.refreshed_computation_id().empty()
+                              ? describe_creation(plan, job, request)
+                              : describe_refresh(resolver, plan, job, request));
   request.set_fingerprint(job.job_id());
   request.set_may_discard_data(job.may_replace_output());
   request.set_lifetime_seconds(job.output_lifetime_seconds());

@@ -1,6 +1,7 @@
 #include "sources/cf/cf_file.h"
 
 #include "base/text.h"
+#include "grid/axis_kind.h"
 #include "grid/grid_mapping.h"
 #include "sources/array/netcdf_source.h"
 #include "sources/array/zarr_source.h"
@@ -9,6 +10,7 @@
 #include "sources/cf/dimensions.h"
 #include "sources/cf/overrides.h"
 #include "sources/cf/rectilinear_grid.h"
+#include "sources/cf/result_axes.h"
 #include "sources/cf/time_axis.h"
 #include "sources/cf/variable_metadata.h"
 
@@ -26,7 +28,7 @@ void rename_time_in_cell_methods(const std::string& dimension_name, Attributes& 
 }
 
 Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& gridded,
-                                 const SourceProfile& source_profile) {
+                                 const SourceProfile& source_profile, bool has_dates) {
   if (const Result<SourceChunkReader>& reader = gridded.array->chunk_reader; !reader) {
     return make_error(reader.error().code, "{}; select other variables with --variables",
                       reader.error().message);
@@ -38,7 +40,7 @@ Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& 
   metadata.attributes.merge(describe_scalar_coordinates(source, array));
   NEARCUT_ASSIGN_OR_RETURN(SourceChunkReader read_chunk,
                            make_variable_reader(array, profile, metadata.packings.front()));
-  if (const std::optional<std::size_t> index = gridded.dimension_indices.time) {
+  if (const std::optional<std::size_t> index = gridded.dimension_indices.time; index && has_dates) {
     rename_time_in_cell_methods(array.dimensions[*index], metadata.attributes);
   }
   return CfVariable{std::move(metadata), std::move(read_chunk), array.chunk_shape,
@@ -69,36 +71,10 @@ Status check_variable_name(const std::string& name, const CfFile& file) {
   return {};
 }
 
-}  // namespace
-
-Result<ArraySource> open_array_source(const std::filesystem::path& path) {
-  return is_zarr_store(path) ? open_zarr_source(path) : open_netcdf_source(path);
-}
-
-Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& options) {
-  NEARCUT_ASSIGN_OR_RETURN(ArraySource source, open_array_source(path));
-  return decode_cf_file(source, path.filename().string(), options);
-}
-
-Result<CfFile> decode_cf_file(ArraySource& source, std::string_view file_name,
-                              const CfOptions& options) {
-  const SourceProfile& profile = options.profile;
-  NEARCUT_ASSIGN_OR_RETURN(std::vector<ReplacedAttribute> replaced_attributes,
-                           apply_overrides(profile, source));
-  apply_coordinate_conventions(source);
-  NEARCUT_ASSIGN_OR_RETURN(const GriddedArrays gridded, select_gridded_arrays(source, options));
+Status read_axes(const ArraySource& source, const GriddedArrays& gridded,
+                 std::string_view file_name, const SourceProfile& profile, CfFile& file) {
   NEARCUT_RETURN_IF_ERROR(check_grid_is_rectilinear(source, gridded));
   const PerAxis<SourceDimension>& dimensions = gridded.dimensions;
-
-  CfFile file{.attributes = select_descriptive_attributes(source.attributes),
-              .unselected_names = gridded.unselected_names,
-              .replaced_attributes = std::move(replaced_attributes)};
-  if (const SourceArray* mapping = find_geographic_mapping(source, *gridded.arrays.front().array)) {
-    add_grid_mapping(*mapping, file.attributes);
-  }
-  for (const SourceArray& array : source.arrays) {
-    file.array_names.push_back(array.name);
-  }
   if (const std::vector<std::string> arrays = list_arrays_without_grid(source, dimensions);
       !arrays.empty()) {
     file.warnings.push_back(
@@ -116,9 +92,49 @@ Result<CfFile> decode_cf_file(ArraySource& source, std::string_view file_name,
                                                              profile, file.warnings));
   NEARCUT_ASSIGN_OR_RETURN(file.axes.lon, read_longitude_axis(source, *dimensions.lon.coordinate,
                                                               profile, file.warnings));
+  return {};
+}
+
+}  // namespace
+
+Result<ArraySource> open_array_source(const std::filesystem::path& path) {
+  return is_zarr_store(path) ? open_zarr_source(path) : open_netcdf_source(path);
+}
+
+Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& options) {
+  NEARCUT_ASSIGN_OR_RETURN(ArraySource source, open_array_source(path));
+  return decode_cf_file(source, path.filename().string(), options);
+}
+
+Result<CfFile> decode_cf_file(ArraySource& source, std::string_view file_name,
+                              const CfOptions& options) {
+  const SourceProfile& profile = options.profile;
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<ReplacedAttribute> replaced_attributes,
+                           apply_overrides(profile, source));
+  apply_coordinate_conventions(source);
+  NEARCUT_ASSIGN_OR_RETURN(const auto result_arrays, select_result_arrays(source, options));
+  NEARCUT_ASSIGN_OR_RETURN(const GriddedArrays gridded,
+                           result_arrays ? *result_arrays : select_gridded_arrays(source, options));
+
+  CfFile file{.attributes = select_descriptive_attributes(source.attributes),
+              .unselected_names = gridded.unselected_names,
+              .replaced_attributes = std::move(replaced_attributes)};
+  if (const SourceArray* mapping = find_geographic_mapping(source, *gridded.arrays.front().array)) {
+    add_grid_mapping(*mapping, file.attributes);
+  }
+  for (const SourceArray& array : source.arrays) {
+    file.array_names.push_back(array.name);
+  }
+  NEARCUT_RETURN_IF_ERROR(result_arrays ? read_result_axes(source, gridded, profile, file)
+                                        : read_axes(source, gridded, file_name, profile, file));
+  const SourceDimension& time = gridded.dimensions.time;
+  file.has_reduced_time =
+      is_result_file(source) && time.name.empty() && !file.axes.time.axis.lower_bounds.empty();
   for (const GriddedArray& array : gridded.arrays) {
     NEARCUT_RETURN_IF_ERROR(check_variable_name(array.array->name, file));
-    NEARCUT_ASSIGN_OR_RETURN(file.variables.emplace_back(), read_variable(source, array, profile));
+    NEARCUT_ASSIGN_OR_RETURN(
+        file.variables.emplace_back(),
+        read_variable(source, array, profile, has_kind(file.axes.time.axis, AxisKind::time)));
     list_replaced_validity(*array.array, get_variable_profile(profile, array.array->name),
                            file.replaced_attributes);
   }

@@ -75,6 +75,8 @@ struct ReplacedAttribute {
 struct CfFile {
   Calendar calendar = Calendar::standard;
   PerAxis<CfAxis> axes;
+  /// True for an output of nearcut whose only time step states the extent of a reduction.
+  bool has_reduced_time = false;
   /// Those of CfOptions::variable_names that the file has. Not empty.
   std::vector<CfVariable> variables;
   Attributes attributes;

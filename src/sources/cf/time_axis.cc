@@ -11,6 +11,7 @@
 #include "sources/cf/conventions.h"
 #include "sources/cf/file_name_time.h"
 #include "sources/cf/time_bounds.h"
+#include "sources/cf/variable_metadata.h"
 
 namespace nearcut {
 namespace {
@@ -338,6 +339,14 @@ Result<CfTimeAxis> read_stated_times(const ArraySource& source, const SourceDime
 }
 
 }  // namespace
+
+Result<std::vector<double>> read_time_values(const SourceArray& coordinate, Calendar& calendar) {
+  NEARCUT_ASSIGN_OR_RETURN(calendar, read_calendar(coordinate));
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_coordinate_values(coordinate));
+  NEARCUT_RETURN_IF_ERROR(decode_times(calendar, get_attribute_text(coordinate.attributes, "units"),
+                                       coordinate.type, values));
+  return values;
+}
 
 Result<CfTimeAxis> read_time_axis(const ArraySource& source, const SourceDimension& dimension,
                                   std::string_view file_name, const SourceProfile& profile,

@@ -22,4 +22,8 @@ struct CfTimeAxis {
                                                 const SourceProfile& profile,
                                                 std::vector<std::string>& warnings);
 
+/// Returns the time values of `coordinate` in the file's order, and sets `calendar` to theirs.
+[[nodiscard]] Result<std::vector<double>> read_time_values(const SourceArray& coordinate,
+                                                           Calendar& calendar);
+
 }  // namespace nearcut

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "grid/appended_attributes.h"
+#include "grid/axis_kind.h"
 #include "grid/metadata_corrections.h"
 #include "grid/step_copying.h"
 #include "sources/cf/meaning_proposal.h"
@@ -88,7 +89,9 @@ Status SourceLinter::check_file(const std::string& path, const ArraySource& sour
     add_question(check_time_bounds(file.calendar, file.axes.time));
   }
   for (const CfAxis* horizontal : {&file.axes.lat, &file.axes.lon}) {
-    if (!has_stored_grid_ && !profile_.cell_edges.contains(horizontal->axis.name)) {
+    const Axis& axis = horizontal->axis;
+    if (!has_stored_grid_ && !profile_.cell_edges.contains(axis.name) &&
+        (is_dimension_of_kind(axis, AxisKind::lat) || is_dimension_of_kind(axis, AxisKind::lon))) {
       add_question(check_cell_edges(*horizontal));
     }
   }

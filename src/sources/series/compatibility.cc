@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "grid/appended_attributes.h"
 #include "grid/axis_factory.h"
+#include "grid/axis_kind.h"
 #include "grid/type_widening.h"
 #include "grid/units.h"
 #include "sources/series/variable_meaning.h"
@@ -79,7 +80,10 @@ Attributes apply_appended_attributes(const Attributes& stored) {
 
 Status check_time_axis(const CfFile& file, const Grid& grid) {
   const Axis& time = file.axes.time.axis;
-  if (time.is_dimension != grid.time->is_dimension) {
+  const auto is_absent = [](const Axis& axis) {
+    return !axis.is_dimension && axis.lower_bounds.empty();
+  };
+  if (is_absent(time) != is_absent(*grid.time)) {
     return make_error(ErrorCode::invalid_argument,
                       "only one of them has a time coordinate or a time_coverage_start attribute");
   }
@@ -130,6 +134,22 @@ Status align_axis(CfAxis& actual, const Axis& expected, double period) {
   return {};
 }
 
+/// The cells of an axis such as `month` or `point` must be the same in every file.
+Status check_axis_kind(const Axis& actual, const Axis& expected) {
+  if (actual.name != expected.name) {
+    return make_error(ErrorCode::invalid_argument, "it has the axis '{}' where '{}' is expected",
+                      actual.name, expected.name);
+  }
+  if (!has_kind(actual, AxisKind::time) && !has_kind(actual, AxisKind::lon) &&
+      (actual.values != expected.values ||
+       !std::ranges::equal(actual.auxiliary_coordinates, expected.auxiliary_coordinates, {},
+                           &AuxiliaryCoordinate::values, &AuxiliaryCoordinate::values))) {
+    return make_error(ErrorCode::invalid_argument, "its coordinates along axis '{}' differ",
+                      actual.name);
+  }
+  return {};
+}
+
 std::optional<DataType> find_common_type(const std::set<DataType>& source_types) {
   using enum DataType;
   for (const DataType type : {int8, uint8, int16, uint16, int32, uint32, int64, float32, float64}) {
@@ -144,8 +164,11 @@ std::optional<DataType> find_common_type(const std::set<DataType>& source_types)
 
 Status align_to_grid(CfFile& file, const Grid& grid) {
   constexpr double kNoPeriod = std::numeric_limits<double>::infinity();
+  NEARCUT_RETURN_IF_ERROR(check_axis_kind(file.axes.time.axis, *grid.time));
+  NEARCUT_RETURN_IF_ERROR(check_axis_kind(file.axes.lon.axis, *grid.lon));
   NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.lat, *grid.lat, kNoPeriod));
-  NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.lon, *grid.lon, kFullCircle));
+  NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.lon, *grid.lon,
+                                     has_kind(*grid.lon, AxisKind::lon) ? kFullCircle : kNoPeriod));
   if (const Axis& level = file.axes.level.axis;
       (level.is_dimension && grid.level->is_dimension) || level.size() != grid.level->size()) {
     NEARCUT_RETURN_IF_ERROR(check_level_attributes(level, grid.level->attributes));

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/text.h"
+#include "grid/axis_kind.h"
 #include "grid/metadata_corrections.h"
 #include "grid/step_copying.h"
 #include "sources/cf/time_bounds.h"
@@ -102,6 +103,7 @@ class SeriesBuilder {
       NEARCUT_RETURN_IF_ERROR(check_no_open_questions(linter_.get_questions()));
     }
     profile_.record_file(*file);
+    has_reduced_time_ &= file->has_reduced_time;
     if (!has_variable_selection_) {
       series_.unloaded_names.insert(file->unselected_names.begin(), file->unselected_names.end());
     }
@@ -226,6 +228,9 @@ class SeriesBuilder {
 
   std::string describe_step(double time_value) const {
     const Grid& grid = series_.dataset.grid;
+    if (!has_kind(*grid.time, AxisKind::time)) {
+      return fmt::format("{} {}", grid.time->name, time_value);
+    }
     return grid.time->is_dimension ? "time step " + format_time_value(grid.calendar, time_value)
                                    : "values without a time";
   }
@@ -396,7 +401,12 @@ class SeriesBuilder {
     for (std::size_t index = 0; index < packings_.size(); ++index) {
       NEARCUT_RETURN_IF_ERROR(assign_files(index));
     }
+    if (!has_kind(time, AxisKind::time)) {
+      series_.is_step_stored.resize(steps_.size());
+      return {};
+    }
     NEARCUT_RETURN_IF_ERROR(check_steps_are_distinct());
+    time.is_dimension &= is_append_ || !has_reduced_time_ || steps_.size() > 1;
     std::optional<double> last_duration = find_first_duration();
     for (const auto& [time_value, step] : steps_) {
       append_time_step(time_value, step, last_duration, time);
@@ -529,6 +539,8 @@ class SeriesBuilder {
   const bool is_append_;
   const bool has_variable_selection_;
   const bool collects_questions_;
+  /// True while every file has.
+  bool has_reduced_time_ = true;
   std::function<Result<Dataset>()> load_all_steps_;
   /// Until build_time_axis(), its time axis is that of the earliest file or the existing dataset.
   SourceSeries series_;

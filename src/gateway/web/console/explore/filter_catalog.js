@@ -75,6 +75,9 @@ export const BUILTIN_FILTERS = {
     values: { type: "numbers", hint: "1, 2, …" },
     method: { type: "text", choices: ["exact", "nearest"] },
   },
+  select_steps: {
+    indices: { type: "numbers", hint: "1, 2, …" },
+  },
   histogram: {
     bins: { type: "number", initial: "20" },
     range: { type: "numbers", hint: "270, 310" },
