@@ -96,13 +96,14 @@ def test_access_follows_later_restrictions_of_indirect_inputs(cluster, source):
     )
     for name in (first, second):
         ada.run("dataset", "grant", name, ben.name)
-    ada.run("dataset", "delete", first, "--purge")
     assert can_read(ben, second)
     cluster.run("dataset", "restrict", source, ada.name)
     assert (can_read(ada, second), can_read(ben, second)) == (True, False)
     cluster.run("dataset", "restrict", source, ben.name)
     assert (can_read(ada, second), can_read(ben, second)) == (False, True)
     assert "restricted" in get_error(ada, "dataset", "refresh", second)
+    ada.run("dataset", "delete", first, "--purge")
+    assert (can_read(ada, second), can_read(ben, second)) == (False, True)
     ada.run("dataset", "delete", second, "--purge")
 
 
