@@ -23,11 +23,12 @@ Each failed once in a run of the whole suite, and neither was reproduced, so **b
 The first guess for the second test, a deleted file that a node still had open, was wrong: the cache of open shards compares inodes.
 An independent reviewer (a model) found no way for the product to omit a segment from a complete list, but did not exclude one.
 
-## Open: a mutant that the checker missed
+## A mutant that the checker missed
 
 `test_checker_detects_injected_bug[omit_second_replica]` found no violation in one of six runs of the suite, while the host took half of the
 machine's CPU time. Every shard had two holders when the test listed them, although the mutant deletes the second. The guess was that a concurrent
-query had requested their repair. A delay of 2 s before the listing did not reproduce it in three runs, so **the cause is unknown,** and the test is unchanged.
+query had requested their repair. A delay of 2 s before the listing did not reproduce it in three runs, and neither did nine runs with randomly stopped nodes,
+so **the cause is unconfirmed.** The mutant now ignores every request for a repair, not only the audit's. The test's assertion is unchanged.
 
 ## Twelve fault tests at once: a reference that had reconnected
 
@@ -38,3 +39,9 @@ adopts work that was reported to the first. The manual defines the statistic as 
 
 The reference is now a run without a reconnection, hedge or retry, whose bytes equal those of the previous such run. That is stricter than before,
 because hedges used to raise the reference by up to 7%. The limit, the workload and the faults are unchanged.
+
+## A search with stopped nodes
+
+The suite of commit c78206f ran once while each node was stopped for 60 to 200 ms about every three seconds, at a load average of up to 250. Four of 2,562 tests failed.
+Two of `test_busy_gateway.py` assumed an order of events. `test_concurrent_corrections_stay_within_memory` got an early 503, which was not examined. The fourth was caused
+by the method: `cluster up` does not wait for a stopped process.

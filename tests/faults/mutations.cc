@@ -5,7 +5,7 @@
 
 #include "ingest/replica_completion.h"
 #include "plan/executor.h"
-#include "replica/replica_auditor.h"
+#include "replica/shard_repairer.h"
 #include "result/stream_encoder.h"
 
 namespace nearcut {
@@ -20,9 +20,9 @@ WriteBuffer drop_buffer asm("__wrap_" WRITE_BUFFER_SYMBOL);
 decltype(complete_replicas) call_complete_replicas asm("__real_" COMPLETE_REPLICAS_SYMBOL);
 decltype(complete_replicas) omit_second_replica asm("__wrap_" COMPLETE_REPLICAS_SYMBOL);
 
-using StartAudit = void(ReplicaAuditor*);
-StartAudit call_start_audit asm("__real_" START_AUDIT_SYMBOL);
-StartAudit omit_audit asm("__wrap_" START_AUDIT_SYMBOL);
+using RequestRepair = bool(ShardRepairer* repairer, const ShardKey& key);
+RequestRepair call_request_repair asm("__real_" REQUEST_REPAIR_SYMBOL);
+RequestRepair omit_repair asm("__wrap_" REQUEST_REPAIR_SYMBOL);
 
 namespace {
 
@@ -79,11 +79,9 @@ Result<std::int64_t> omit_second_replica(const ShardCopier::Dependencies& node, 
   return missing_count;
 }
 
-/// The audit would restore the omitted replicas before the checker misses them.
-void omit_audit(ReplicaAuditor* auditor) {
-  if (!is_selected("omit_second_replica")) {
-    call_start_audit(auditor);
-  }
+/// An audit or a query would restore the omitted replicas before the checker misses them.
+bool omit_repair(ShardRepairer* repairer, const ShardKey& key) {
+  return is_selected("omit_second_replica") || call_request_repair(repairer, key);
 }
 
 }  // namespace nearcut
