@@ -84,6 +84,16 @@ Result<bool> wait_for_success(const ShutdownSignals& signals,
   return true;
 }
 
+std::uint64_t choose_capacity_bytes(const NodeConfig& config, const DiskSet& disks,
+                                    const Membership& membership) {
+  if (config.disk_capacity_bytes != 0) {
+    return config.disk_capacity_bytes;
+  }
+  // A start with a failed disk must not move groups, because the disk may be exchanged soon.
+  const auto previous = disks.has_failed_disk() ? membership.find_member(config.id) : nullptr;
+  return std::max(disks.get_usage().capacity_bytes, previous ? previous->capacity_bytes : 0);
+}
+
 class Node {
  public:
   Node(const NodeConfig& config, const MemoryLayout& layout, const DiskSet& disks)
@@ -154,6 +164,7 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
     }
   }
   NEARCUT_RETURN_IF_ERROR(open_listeners());
+  record_.capacity_bytes = choose_capacity_bytes(config_, disks_, *membership_);
   if (catalog_->is_synchronized()) {
     NEARCUT_RETURN_IF_ERROR(check_unique_id(*membership_, record_));
   }

@@ -22,7 +22,13 @@ from harness.etcd import call_etcd_member
 from harness.faults import enter_network_namespace
 from harness.gateway import GatewayClient
 from harness.network import can_create_namespaces
-from harness.replicas import count_replicas, list_shards, read_shards, wait_until_replicated
+from harness.replicas import (
+    count_replicas,
+    get_replication,
+    list_shards,
+    read_shards,
+    wait_until_replicated,
+)
 from harness.shard_files import get_format_version
 from harness.testing.ingest import assert_dataset_equals, decode_sources, make_source, write_netcdf
 
@@ -50,9 +56,9 @@ requires_release_binary = pytest.mark.skipif(
 
 
 @contextlib.contextmanager
-def start_fixture_cluster(directory, binary=NEARCUT_BINARY, commit=RELEASE_COMMIT):
+def start_fixture_cluster(directory, binary=NEARCUT_BINARY, commit=RELEASE_COMMIT, **settings):
     shutil.unpack_archive(FIXTURE_PATHS[commit], directory)
-    settings = {"garbage_collection_interval_seconds": 1}
+    settings["garbage_collection_interval_seconds"] = 1
     # The fixture has fixed addresses, because etcd stores them.
     with (
         enter_network_namespace(),
@@ -117,6 +123,12 @@ def test_stored_data_are_read_extended_restored_and_repaired(cluster):
     assert_all_versions_are_whole(cluster)
     assert_dataset_equals(cluster, "appended", *sources)
     assert_dataset_equals(cluster, "deleted", *load_sources(cluster, "deleted", 1))
+
+
+def test_upgrade_moves_no_group(cluster):
+    wait_until_replicated(cluster)
+
+    assert get_replication(cluster)["placement_epoch"] == 1
 
 
 def list_format_versions(cluster, name):
@@ -189,7 +201,8 @@ def test_rewrite_waits_for_space_on_a_nearly_full_disk(tmp_path):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "tmpfs", disk], check=True)
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=False)
-        cluster = cleanup.enter_context(start_fixture_cluster(tmp_path))
+        # The small disk keeps its groups.
+        cluster = cleanup.enter_context(start_fixture_cluster(tmp_path, disk_capacity="1TiB"))
         cluster.stop()
         (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - (7 << 20)))
         cluster.start()

@@ -20,12 +20,12 @@ FREQUENT_COLLECTION = {"garbage_collection_interval_seconds": 1}
 
 
 @contextlib.contextmanager
-def mount_small_disks(directory, count):
-    """Gives the first `count` storage nodes of a cluster in `directory` 16 MiB each."""
+def mount_small_disks(directory, count, sizes_mib=(16,)):
+    """Gives the first `count` storage nodes of a cluster in `directory` `sizes_mib` in turn."""
     with contextlib.ExitStack() as cleanup:
         for index in range(count):
             (disk := directory / "data" / f"storage-{index}").mkdir(parents=True)
-            options = f"size={16 * MEBIBYTE},mode=700"
+            options = f"size={sizes_mib[index % len(sizes_mib)] * MEBIBYTE},mode=700"
             if subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", disk]).returncode:
                 pytest.skip("mounting a small file system needs privileges")
             cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=False)
@@ -72,6 +72,20 @@ def assert_repetition_succeeds(cluster, arguments, timeout_seconds):
     while (result := cluster.run(*arguments, check=False)).returncode:
         assert time.monotonic() < deadline, result.stderr
         time.sleep(5)
+
+
+def test_an_ingest_fills_unequal_disks_to_85_percent(tmp_path):
+    with (
+        mount_small_disks(tmp_path / "cluster", 4, sizes_mib=(16, 64)) as root,
+        start_cluster(4, 1, kept_directory=root) as cluster,
+    ):
+        # Each of the 40 groups gets 28 shards of 16 blocks.
+        path = write_days(tmp_path / "sst.nc", range(112), 360)
+
+        cluster.run("ingest", "sst", path, "--segment-shape", "1,72,180")
+
+        usages = [shutil.disk_usage(node["data_dir"]) for node in cluster.get_nodes("storage")]
+        assert sum(usage.used for usage in usages) >= 0.85 * sum(usage.total for usage in usages)
 
 
 def test_first_ingest_continues_after_nodes_were_added(tmp_path):
@@ -126,7 +140,8 @@ def test_append_after_return_of_a_node(tmp_path):
 def test_collection_of_moved_shards_does_not_block_copies(tmp_path):
     """At the low rate, verifying the moved shards takes over a minute, and stands for terabytes."""
     root = tmp_path / "cluster"
-    settings = {"garbage_collection_interval_seconds": 3600}
+    # The small disk gets as many groups as the large ones.
+    settings = {"garbage_collection_interval_seconds": 3600, "disk_capacity": "1TiB"}
     with (
         mount_small_disks(root, 1),
         start_cluster(3, 1, settings=settings, kept_directory=root) as cluster,

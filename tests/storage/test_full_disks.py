@@ -45,6 +45,8 @@ def start_cluster_with_small_disks(
                 pytest.skip("mounting a small file system needs privileges")
             cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=False)
         settings = {"garbage_collection_interval_seconds": 1, "repair_delay_seconds": 3}
+        # Small disks get as many groups as large ones.
+        settings["disk_capacity"] = "1TiB"
         yield cleanup.enter_context(
             start_cluster(
                 storage_count, 1, settings=settings, kept_directory=directory, **cluster_options

@@ -24,7 +24,9 @@ def test_ingests_use_no_bare_mount_point(tmp_path):
             if subprocess.run(command).returncode:
                 pytest.skip("mounting a file system needs privileges")
             cleanup.callback(subprocess.run, ["umount", "--lazy", "--quiet", disk], check=False)
-        cluster = cleanup.enter_context(start_cluster(3, 1, kept_directory=root))
+        # The small disks get as many groups as the large ones.
+        settings = {"disk_capacity": "1TiB"}
+        cluster = cleanup.enter_context(start_cluster(3, 1, settings=settings, kept_directory=root))
         inventory_path = root / "local_inventory.toml"
         entry = '/data/storage-2"'
         entries = ", ".join([entry, *(f'"{disk}"' for disk in disks[1:])])
