@@ -1,6 +1,7 @@
 """Detached jobs and saved results without faults, through each interface."""
 
 import datetime
+import json
 import signal
 import uuid
 
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+import nearcut
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import list_gateway_clients
 from harness.replicas import count_replicas
@@ -70,6 +72,8 @@ def test_python_submits_waits_fetches_and_saves(client, tiled_dataset, dataset_n
     assert not any(dataset["name"].startswith("job.") for dataset in client.list_datasets())
     saved = query.save_dataset(dataset_name, expires=datetime.timedelta(days=30))
     xr.testing.assert_equal(saved.select().to_xarray(), expected)
+    with pytest.raises(nearcut.NearcutError, match="exists"):
+        query.save_dataset(dataset_name)
     assert query.save_dataset(dataset_name, replace=True).describe()["version"] == 2
 
 
@@ -153,11 +157,12 @@ def test_partitions_on_several_gateways_give_the_attached_result(queue_cluster):
 
 def test_only_its_user_and_administrators_see_a_job_and_its_result(queue_cluster, user):
     job_id = submit_job(user.view, {"dataset": "sst", "filters": [{"name": "reduce_space"}]})
-    user.view.run("job", "wait", job_id)
-    other, _ = add_user_view(queue_cluster, user.name + "x")
+    result = user.view.run_json("job", "wait", job_id)["result"]
+    other, other_gateways = add_user_view(queue_cluster, user.name + "x")
 
     for verb in ("show", "wait", "cancel"):
         assert "no job has job_id" in other.run("job", verb, job_id, check=False).stderr
+    assert other_gateways[0].send_request("POST", "/v1/query", result).status == 403
     for view, is_visible in [(other, False), (user.view, True), (queue_cluster, True)]:
         job_ids = [job["job_id"] for job in view.run_json("job", "list")["jobs"]]
         assert job_ids.count(job_id) == is_visible
@@ -252,3 +257,19 @@ def test_job_ends_with_a_clear_error(queue_cluster, user, dataset_name, command,
     assert show_job(queue_cluster, job_id)["state"] == "failed"
     for name in (dataset_name, f"{user.name}.saved"):
         queue_cluster.run("dataset", "delete", name, "--purge", "--yes", check=False)
+
+
+def test_saved_dataset_expires(queue_cluster, tmp_path):
+    options = ["--save-as", "expiring", "--expires", "1s", "--stats", tmp_path / "statistics.json"]
+
+    queue_cluster.run("query", "--dataset", "sst", "--time-mean", *options)
+
+    assert json.loads((tmp_path / "statistics.json").read_text())["read_bytes"] > 0
+    job_id = next(
+        job["job_id"]
+        for job in queue_cluster.run_json("job", "list")["jobs"]
+        if job.get("saved_as") == "expiring"
+    )
+    wait_for_job(queue_cluster, job_id, lambda job: not job["result"], "the result has expired")
+    process = queue_cluster.run("job", "fetch", job_id, "-o", tmp_path / "result.nc", check=False)
+    assert "has expired or was deleted" in process.stderr

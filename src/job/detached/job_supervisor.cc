@@ -14,6 +14,7 @@ constexpr std::chrono::seconds kProbeInterval{1};
 constexpr std::chrono::seconds kProbeTimeout{2};
 constexpr std::chrono::seconds kTakeoverDelay{3};
 constexpr std::chrono::hours kPruningInterval{1};
+constexpr std::chrono::seconds kPruningCheckInterval{2};
 constexpr std::string_view kPruningKey = "job pruning";
 /// Later gateways rely on the liveness leases, which bounds the number of probes.
 constexpr std::size_t kCandidateCount = 3;
@@ -45,9 +46,8 @@ void JobSupervisor::start() {
     supervise_jobs();
     return Status{};
   });
-  pruning_.start("job-pruning", {}, [this](const std::stop_token& stop_token) {
-    return sleep_unless_stopped(stop_token, kPruningInterval) ? prune_records() : Status{};
-  });
+  pruning_.start("job-pruning", kPruningCheckInterval,
+                 [this](const std::stop_token&) { return prune_records(); });
 }
 
 void JobSupervisor::stop() {
@@ -208,9 +208,11 @@ std::map<std::string, OwnedJobReport> JobSupervisor::collect_reports(
 
 Status JobSupervisor::prune_records() {
   const NodeContext& node = context_.node;
-  if (find_responsible_gateway(node.membership, kPruningKey, "") != node.self.id) {
+  if (Clock::now() < pruning_time_ || !node.catalog.is_synchronized() ||
+      find_responsible_gateway(node.membership, kPruningKey, "") != node.self.id) {
     return {};
   }
+  pruning_time_ = Clock::now() + kPruningInterval;
   const std::int64_t revision = node.catalog.get_state().get_revision();
   return prune_job_records(node.etcd, context_.data.get_catalog(), kJobRetention,
                            std::exchange(pruned_revision_, revision));

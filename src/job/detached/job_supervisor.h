@@ -68,6 +68,8 @@ class JobSupervisor {
   /// Keyed by job id.
   std::map<std::string, std::shared_ptr<OwnedJob>> jobs_;
   std::map<NodeId, Probe> probes_;
+  /// These two belong to `pruning_`.
+  Clock::time_point pruning_time_;
   std::int64_t pruned_revision_ = 0;
   PeriodicTask supervision_;
   PeriodicTask pruning_;
