@@ -270,16 +270,18 @@ std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) cons
   return request;
 }
 
-IndexRange get_file_prefix(std::uint64_t file_bytes, std::int64_t byte_count) {
-  constexpr std::int64_t kMaxSmallFileBytes = 80 * kKibibyte;
+IndexRange get_file_prefix(std::uint64_t file_bytes, std::int64_t byte_count,
+                           std::int64_t max_whole_bytes) {
   const auto size = static_cast<std::int64_t>(file_bytes);
-  return {0, size <= kMaxSmallFileBytes ? size : std::min(size, byte_count)};
+  return {0, size <= max_whole_bytes ? size : std::min(size, byte_count)};
 }
 
-void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte_count) {
+void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte_count,
+                          std::int64_t max_whole_bytes) {
   constexpr int kFlags = O_RDONLY | O_NONBLOCK;
-  const auto get_prefix = [byte_count](const File& file) {
-    return get_file_prefix(std::max<std::uint64_t>(file.get_size().value_or(0), 1), byte_count);
+  const auto get_prefix = [=](const File& file) {
+    return get_file_prefix(std::max<std::uint64_t>(file.get_size().value_or(0), 1), byte_count,
+                           max_whole_bytes);
   };
   const CacheAccess cache_access = disk.get_directory().get_cache_access();
   if (cache_access == CacheAccess::memory_only) {

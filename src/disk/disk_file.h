@@ -66,12 +66,16 @@ class DiskFile {
   std::uint64_t size_;
 };
 
-/// Returns the first `byte_count` bytes of a file, or all of a small one, for which a second
-/// request would cost more than its bytes.
-[[nodiscard]] IndexRange get_file_prefix(std::uint64_t file_bytes, std::int64_t byte_count);
+/// Up to this size, a second request for a file would cost more than its bytes.
+inline constexpr std::int64_t kMaxSmallFileBytes = 80 * kKibibyte;
+
+/// Returns the first `byte_count` bytes of a file, or all if it has at most `max_whole_bytes`.
+[[nodiscard]] IndexRange get_file_prefix(std::uint64_t file_bytes, std::int64_t byte_count,
+                                         std::int64_t max_whole_bytes = kMaxSmallFileBytes);
 
 /// Starts to look up `path` and to read get_file_prefix() into the page cache.
-void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte_count);
+void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte_count,
+                          std::int64_t max_whole_bytes);
 
 /// Returns ErrorCode::not_found if there is no such file.
 [[nodiscard]] Result<FileVersion> find_file_version(Disk& disk, const std::string& path);

@@ -28,12 +28,22 @@ bool needs_first_column(const SegmentScan& scan, std::size_t shard_index, const 
          2 * cells.time.size() > stored.time.size();
 }
 
+HeaderRead choose_header_read(const SegmentScan& scan, std::size_t shard_index,
+                              const Region& cells) {
+  if (needs_first_column(scan, shard_index, cells)) {
+    return HeaderRead::first_chunks;
+  }
+  return 2 * cells.get_cell_count() > scan.shards[shard_index].region.get_cell_count()
+             ? HeaderRead::small_file
+             : HeaderRead::header_only;
+}
+
 }  // namespace
 
 void prefetch_headers(const SegmentStore& store, const SegmentScan& scan, const Region& cells) {
   for (std::size_t index = 0; index < scan.shards.size(); ++index) {
     if (scan.get_expected_read(index) != ExpectedRead::nothing) {
-      store.prefetch_shard_header(scan.shards[index], needs_first_column(scan, index, cells));
+      store.prefetch_shard_header(scan.shards[index], choose_header_read(scan, index, cells));
     }
   }
 }
@@ -100,7 +110,7 @@ bool SegmentLoad::needs_whole_shard(const ShardDescriptor& shard) const {
 std::int64_t SegmentLoad::load_files(SegmentStore& store) const {
   struct Shard {
     const ShardDescriptor* descriptor = nullptr;
-    bool needs_first_column = false;
+    HeaderRead header_read = HeaderRead::header_only;
   };
   std::map<ShardKey, Shard> shards;
   for (const Part& part : parts_) {
@@ -108,14 +118,15 @@ std::int64_t SegmentLoad::load_files(SegmentStore& store) const {
       if (part.scan.get_expected_read(index) != ExpectedRead::nothing) {
         Shard& shard = shards[part.scan.shards[index].key];
         shard.descriptor = &part.scan.shards[index];
-        shard.needs_first_column |= needs_first_column(part.scan, index, part.cells);
+        shard.header_read =
+            std::max(shard.header_read, choose_header_read(part.scan, index, part.cells));
       }
     }
   }
   std::vector<std::pair<DiskFile, IndexRange>> loads;
   for (const auto& [key, shard] : shards) {
     if (!needs_whole_shard(*shard.descriptor)) {
-      store.prefetch_shard_header(*shard.descriptor, shard.needs_first_column);
+      store.prefetch_shard_header(*shard.descriptor, shard.header_read);
     } else if (Result<DiskFile> file = store.open_raw_shard(key)) {
       if (const IndexRange range{0, static_cast<std::int64_t>(file->get_size())};
           !file->is_cached(range)) {

@@ -171,13 +171,17 @@ Result<std::shared_ptr<const ShardFile>> SegmentStore::open_shard(const ShardKey
   return tl::make_unexpected(*std::move(error));
 }
 
-void SegmentStore::prefetch_shard_header(const ShardDescriptor& shard, bool includes_chunks) const {
+void SegmentStore::prefetch_shard_header(const ShardDescriptor& shard, HeaderRead read) const {
   const ShardKey& key = shard.key;
-  if (validate_identifiers(key.dataset_uuid, key.generation)) {
-    Disk& disk = get_disk(key, /*probe_index=*/0);
+  if (!validate_identifiers(key.dataset_uuid, key.generation)) {
+    return;
+  }
+  Disk& disk = get_disk(key, /*probe_index=*/0);
+  if (const std::string path = get_shard_path(disk, key); !cache_->contains_file(path)) {
+    const std::int64_t request_bytes = disk.get_directory().get_max_load_bytes();
     prefetch_file_prefix(
-        disk, get_shard_path(disk, key),
-        includes_chunks ? disk.get_directory().get_max_load_bytes() : estimate_header_bytes(shard));
+        disk, path, read == HeaderRead::first_chunks ? request_bytes : estimate_header_bytes(shard),
+        read == HeaderRead::header_only ? kMaxSmallFileBytes : request_bytes);
   }
 }
 

@@ -25,6 +25,10 @@ struct SegmentStoreOptions {
   std::size_t cache_file_count = 64;
 };
 
+/// What the request for a shard's header also reads, which saves a later request. Each value
+/// includes the earlier ones.
+enum class HeaderRead : std::uint8_t { header_only, small_file, first_chunks };
+
 /// The shards that one call of SegmentStore::commit_shards() publishes.
 struct ShardCommit {
   FileBatch files;
@@ -76,9 +80,8 @@ class SegmentStore {
   [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_shard(
       const ShardKey& key, std::int64_t prefix_bytes = kShardPrefixBytes);
 
-  /// Starts the disk requests of open_shard(). With `includes_chunks`, the header's request also
-  /// reads the first chunks. Never blocks.
-  void prefetch_shard_header(const ShardDescriptor& shard, bool includes_chunks = false) const;
+  /// Starts the disk requests of open_shard(), unless the shard is open. Never blocks.
+  void prefetch_shard_header(const ShardDescriptor& shard, HeaderRead read) const;
 
   /// Returns the file of open_shard() without reading or validating it. The caller accounts for its
   /// reads with throttle_read().

@@ -28,6 +28,11 @@ Result<std::shared_ptr<const ShardFile>> ShardCache::open_file(Disk& disk, const
   return cached_file ? std::move(cached_file) : *std::move(shard);
 }
 
+bool ShardCache::contains_file(std::string_view path) {
+  const std::lock_guard lock(mutex_);
+  return entries_by_path_.contains(path);
+}
+
 void ShardCache::evict_files(std::string_view path_prefix) {
   const std::lock_guard lock(mutex_);
   auto match = entries_by_path_.lower_bound(path_prefix);

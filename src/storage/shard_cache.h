@@ -25,6 +25,9 @@ class ShardCache {
   [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_file(
       Disk& disk, const std::string& path, std::int64_t prefix_bytes = kShardPrefixBytes);
 
+  /// Returns true if a file of `path` is open, even an outdated one.
+  [[nodiscard]] bool contains_file(std::string_view path);
+
   /// Closes the files whose paths start with `path_prefix`, which frees the space of deleted ones.
   void evict_files(std::string_view path_prefix);
 
