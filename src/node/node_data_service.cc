@@ -121,6 +121,7 @@ class NodeDataService final : public WritableDataService {
   }
 
   SegmentStore* find_local_store() override { return storage_ ? &storage_->get_store() : nullptr; }
+  bool is_refilling() const override { return storage_ && storage_->is_refilling(); }
 
   PartialStore* find_partial_store() override { return &partials_; }
   LocalPartialStore& get_local_partial_store() override { return partials_; }

@@ -30,6 +30,7 @@ class StorageService final : public Service {
   /// A node is ready while it has a healthy disk and has copied the files that it lacks and that
   /// other nodes can supply.
   [[nodiscard]] Status check_ready() const override;
+  [[nodiscard]] bool is_refilling() const { return maintainer_.is_refilling(); }
   void describe_status(Json& status) const override;
 
   [[nodiscard]] SegmentStore& get_store() { return *store_; }

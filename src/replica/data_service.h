@@ -67,6 +67,8 @@ class DataService : public Service {
 
   /// Returns nullptr on a compute node.
   [[nodiscard]] virtual SegmentStore* find_local_store() = 0;
+  /// See ReplicaMaintainer::is_refilling().
+  [[nodiscard]] virtual bool is_refilling() const = 0;
 
   /// These two return the same store, and never nullptr.
   [[nodiscard]] virtual PartialStore* find_partial_store() = 0;

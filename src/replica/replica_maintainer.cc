@@ -69,6 +69,11 @@ Status ReplicaMaintainer::check_caught_up() const {
                     node_.meter.shard_count.load(), missing_file_count_.load());
 }
 
+bool ReplicaMaintainer::is_refilling() const {
+  const std::uint64_t file_epoch = get_file_epoch();
+  return refill_file_epoch_ == file_epoch && caught_up_file_epoch_ != file_epoch;
+}
+
 void ReplicaMaintainer::request_full_check() {
   ++full_check_request_count_;
   check_task_.request_run();
@@ -374,6 +379,9 @@ Status ReplicaMaintainer::check_shards(const PlacementMap& map, std::size_t grou
     ++shard_count;
     const bool needs_verification = verified_count != nullptr && shard_count > *verified_count;
     if (!store_.contains_shard(shard.key)) {
+      if (!map.groups[group_index].is_new_holder(node_.config.id)) {
+        refill_file_epoch_ = get_file_epoch();
+      }
       has_lost_shards_ |= check_.confirms_group(map, group_index) && !disks_.has_failed_disk();
       NEARCUT_RETURN_IF_ERROR(copier.add_shard(group_index, shard));
     } else if (needs_verification) {

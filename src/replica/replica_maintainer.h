@@ -54,6 +54,8 @@ class ReplicaMaintainer {
   /// The remaining methods are thread-safe. This one returns an error until the node has, on its
   /// current disks, all files of the current catalog that other nodes have.
   [[nodiscard]] Status check_caught_up() const;
+  /// Returns true while the node catches up on absent shards of groups whose tasks it runs.
+  [[nodiscard]] bool is_refilling() const;
   /// Reports every group as incomplete until it has been checked again.
   void request_full_check();
   /// Returns whether the last check found all files of a group of `map`, and is still valid.
@@ -140,6 +142,8 @@ class ReplicaMaintainer {
   std::atomic<std::int64_t> failed_collection_count_ = 0;
   std::atomic<std::uint64_t> full_check_request_count_ = 0;
   std::atomic<std::uint64_t> caught_up_file_epoch_ = kNoEpoch;
+  /// The last one in which a check found an absent shard of a group that is not moving here.
+  std::atomic<std::uint64_t> refill_file_epoch_ = kNoEpoch;
   /// The DiskSet::get_epoch() at which the other disks had no space for the files of a failed one.
   std::atomic<std::uint64_t> overfull_disk_epoch_ = kNoEpoch;
 
