@@ -131,7 +131,10 @@ def run_cold_query(
         return counters | ({"disk_bytes": disks.read_counters().byte_count} if disks else {})
 
     os.sync()
-    evict_page_cache(list_shard_files(cluster) + list(cluster.directory.glob("data/*/partials/*")))
+    for path in [*list_shard_files(cluster), *cluster.directory.glob("data/*/partials/*")]:
+        # The store renames and removes its files.
+        with contextlib.suppress(FileNotFoundError):
+            evict_page_cache([path])
     start_counters = read_counters()
     answer, statistics = cluster.query_with_statistics(query)
     figures = {name: value - start_counters[name] for name, value in read_counters().items()}

@@ -39,7 +39,11 @@ class ChangingDataset {
     dataset_.extents.push_back({{get_day_count(), get_day_count() + day_count}, make_generation()});
   }
 
-  void correct_days(IndexRange days) {
+  /// Rewrites the segment of `day`.
+  void correct_day(std::int64_t day) {
+    const std::int64_t depth = dataset_.layout.segment_shape.time;
+    const IndexRange days =
+        intersect_ranges(shift_range({0, depth}, day / depth * depth), {0, get_day_count()});
     std::vector<TimeExtent> extents = {{days, make_generation()}};
     for (const TimeExtent& extent : dataset_.extents) {
       for (const IndexRange side : {IndexRange{0, days.begin}, {days.end, kMaxDayCount}}) {
@@ -205,7 +209,7 @@ class RandomSession {
         time_ = dataset_.format_days({0, dataset_.get_day_count()});
         break;
       case 1:
-        dataset_.correct_days({day, day + draw_integer(1, 3)});
+        dataset_.correct_day(day);
         break;
       case 2:
         dataset_.shift_packing(day);
