@@ -4,6 +4,9 @@ Each case runs its earlier query on an empty store. The nodes then restart, so t
 from the disks, and the page cache is dropped before each run. Both runs of the later query must
 give equal values. `first` is the cost of filling the store. With --hard-disks, which needs root,
 each storage node reads and writes at the rates of a hard disk.
+
+Each run prints its seconds without the cache, with it, and once more with the entries in memory,
+and the share of the disk bytes.
 """
 
 import argparse
@@ -160,11 +163,13 @@ def run_case(
             uses_cache: run_cold_query(cluster, case.query | {"cache": uses_cache}, disks)
             for uses_cache in (is_cache_first, not is_cache_first)
         }
+        _, again = run_cold_query(cluster, case.query, disks)
     (answer, cached), (expected_answer, fresh) = runs[True], runs[False]
     xr.testing.assert_equal(answer, expected_answer)
     return {
         "speedup": fresh["seconds"] / cached["seconds"],
         "disk_share": cached["disk_bytes"] / fresh["disk_bytes"] if has_hard_disks else None,
+        "seconds_from_memory": again["seconds"],
         "cached": cached,
         "fresh": fresh,
     }
@@ -198,7 +203,12 @@ def main() -> None:
                 )
                 log_progress(f"{name}: {run}")
                 figures.setdefault(name, []).append(
-                    [run["fresh"]["seconds"], run["cached"]["seconds"], run["disk_share"]]
+                    [
+                        run["fresh"]["seconds"],
+                        run["cached"]["seconds"],
+                        run["seconds_from_memory"],
+                        run["disk_share"],
+                    ]
                 )
     print_figures(figures)
 

@@ -26,6 +26,8 @@ Table make_summary_table(const Json& plan) {
                        format_byte_size(plan.at("selected_bytes")),
                        format_json(plan.at("segment_count")), format_json(plan.at("task_count")),
                        plan.at("is_small") ? "small" : "large")},
+          {"Cached", fmt::format("about {} of the input",
+                                 format_byte_size(plan.value("cached_bytes", std::uint64_t{0})))},
           {"Link", format_byte_size(plan.at("link_bytes")) + " from storage to compute nodes"},
           {"Result", fmt::format("{}: {} ({})", format_byte_size(plan.at("result_bytes")),
                                  join_names(variables), join_names(dimensions))},

@@ -11,6 +11,7 @@
 #include "job/stored_sizes.h"
 #include "net/http.h"
 #include "plan/query.h"
+#include "plan/reuse/work_reuse.h"
 #include "result/stream_encoder.h"
 
 namespace nearcut {
@@ -141,7 +142,8 @@ Status serve_explanation(Gateway& gateway, HttpExchange& exchange) {
   const PlanMeasurements measurements{
       gateway.scheduler.get_metrics().link,
       gateway.client_links.find_measured_rate(exchange.get_user().name),
-      fetch_stored_ratios(gateway.context.rpc, *checked.job)};
+      fetch_stored_ratios(gateway.context.rpc, *checked.job),
+      estimate_cached_bytes(checked.job->get_plan(), gateway.plans.find_partial_store())};
   std::string explanation;
   NEARCUT_RETURN_IF_ERROR(run_monitored({check_client}, [&] {
     explanation =

@@ -184,6 +184,7 @@ std::string format_explanation(const PlannedJob& job, const Membership& membersh
                       {"segment_count", plan.input_segment_count},
                       {"selected_bytes", plan.selected_bytes},
                       {"chunk_bytes", plan.chunk_bytes},
+                      {"cached_bytes", measurements.cached_bytes},
                       {"is_small", is_small_query(plan)},
                       {"task_count", task_count},
                       {"stages", describe_planned_stages(plan, prediction)},

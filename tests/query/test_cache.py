@@ -219,6 +219,13 @@ def test_regridded_steps_serve_another_period_statistic_and_box(cluster, client,
     filters = [*MAIN_JOB[:2], {"name": "reduce_time", "resample": "month", "statistics": ["max"]}]
     query = make_query(dataset_name, filters, time=["2020-01-03", "2020-02-20"], lat=[-48, 48])
 
+    explanation = wait_until(
+        lambda: (entry := client.query(query).explain())["cached_bytes"] > 0 and entry,
+        "explain finds the entries",
+    )
+
+    assert explanation["cached_bytes"] <= explanation["selected_bytes"]
+    assert client.query(query).cache(False).explain()["cached_bytes"] == 0
     wait_until_cached(client, query)
 
 

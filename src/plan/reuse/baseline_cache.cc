@@ -221,7 +221,8 @@ class BaselineCache final : public StageCache {
         }
         writer.append_rows(rows.get_columns(), /*row_count=*/1);
       });
-      store_field(*store_, area_.make_key(get_group(phases), region), writer, std::move(info));
+      store_->write_entry(area_.make_key(get_group(phases), region), writer.take_block(),
+                          std::move(info));
     }
   }
 

@@ -10,8 +10,8 @@ namespace nearcut {
 namespace {
 
 /// The uncompressed chunks of an entry are at least this much larger than it. For one 16-bit
-/// variable and its flags, that is a regrid by a factor of 6.5.
-constexpr std::uint64_t kMinSizeRatio = 16;
+/// variable and its flags, that is a regrid by a factor of 4.6.
+constexpr std::uint64_t kMinSizeRatio = 8;
 /// Computing the cells that entries lack must read at most this share of the chunks.
 constexpr double kMaxPartialReadShare = 0.75;
 /// Bounds the share of the store's memory that one long task holds.
@@ -171,7 +171,8 @@ class FieldCache final : public StageCache {
     std::size_t narrow_bytes = 0;
     for (const Region& region : steps.coverage.missing_regions) {
       read_bytes += get_read_bytes(region);
-      narrow_bytes += area.is_whole_area(region) ? 0 : get_block_capacity(get_entry_bytes(region));
+      narrow_bytes +=
+          area.is_whole_area(region) ? 0 : 2 * get_block_capacity(get_entry_bytes(region));
     }
     if (narrow_bytes == 0) {
       return true;
@@ -290,10 +291,13 @@ class FieldCacheFilter final : public Filter {
     if (!writer_->is_complete()) {
       return;
     }
+    const bool is_narrow = !cache_.area.is_whole_area(recorded_region_);
     if (is_admitted_) {
-      store_field(*cache_.store, key_, *writer_, std::move(info_));
+      cache_.store->write_entry(
+          key_, is_narrow ? copy_to_block(writer_->get_bytes()) : writer_->take_block(),
+          std::move(info_));
     }
-    if (!cache_.area.is_whole_area(recorded_region_)) {
+    if (is_narrow) {
       narrow_parts_.push_back({{recorded_region_}, *std::move(writer_)});
     }
     writer_.reset();

@@ -110,4 +110,9 @@ ByteSpan FieldWriter::get_bytes() const {
   return {block_.data(), reinterpret_cast<const std::byte*>(view_.words_ + word_count_)};
 }
 
+Block FieldWriter::take_block() {
+  block_.truncate(get_bytes().size());
+  return std::move(block_);
+}
+
 }  // namespace nearcut

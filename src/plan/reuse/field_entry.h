@@ -68,8 +68,9 @@ class FieldWriter {
 
   [[nodiscard]] bool is_complete() const { return row_index_ == view_.row_offsets_.size(); }
   [[nodiscard]] const FieldView& get_view() const { return view_; }
-  /// Requires is_complete().
+  /// Both require is_complete(). The second ends the use of this object.
   [[nodiscard]] ByteSpan get_bytes() const;
+  [[nodiscard]] Block take_block();
 
  private:
   Block block_;

@@ -229,14 +229,4 @@ std::vector<Region> subtract_region(const std::vector<Region>& regions, const Re
   return remainder;
 }
 
-void store_field(PartialStore& store, const PartialKey& key, const FieldWriter& writer,
-                 EntryInfo info) {
-  const ByteSpan bytes = writer.get_bytes();
-  if (auto reservation = store.try_reserve_memory(get_block_capacity(bytes.size()))) {
-    Block copy = copy_to_block(bytes);
-    reservation.reset();
-    store.write_entry(key, std::move(copy), std::move(info));
-  }
-}
-
 }  // namespace nearcut

@@ -88,8 +88,4 @@ class FieldArea {
 [[nodiscard]] std::vector<Region> subtract_region(const std::vector<Region>& regions,
                                                   const Region& removed);
 
-/// Passes a copy of the complete entry to the store, if that has the memory.
-void store_field(PartialStore& store, const PartialKey& key, const FieldWriter& writer,
-                 EntryInfo info);
-
 }  // namespace nearcut
