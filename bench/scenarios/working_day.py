@@ -170,7 +170,7 @@ def run_load(
 ) -> tuple[JsonObject, list[int]]:
     """Returns the figures and the digests of the answers."""
     with start_cluster(
-        archive.STORAGE_COUNT, 3, archive.NODE_MEMORY, uses_cache=uses_cache
+        archive.STORAGE_COUNT, 3, arguments.node_memory, uses_cache=uses_cache
     ) as cluster:
         generate_dataset(cluster, arguments.days, arguments.seed)
         users = add_users(cluster, arguments.users)
@@ -205,9 +205,13 @@ def run_load(
         "disk_request_count": counters.request_count,
         "stored_gigabytes": stored_bytes / 1e9,
     }
-    for name in ("written", "fetched", "evicted"):
+    for name in ("written", "fetched", "evicted", "dropped"):
         byte_count = sum(store.get(f"{name}_bytes_total", 0) for store in stores)
         figures[f"store_{name}_gigabytes"] = byte_count / 1e9
+    figures["store_refusal_count"] = sum(store.get("memory_refusals_total", 0) for store in stores)
+    figures["task_counts_by_cut"] = np.sum(
+        [answer.statistics["task_counts_by_cut"] for answer in answers], axis=0
+    ).tolist()
     if arguments.verbose:
         for answer in answers:
             cached = answer.statistics.get("cached_bytes", 0) / answer.statistics["selected_bytes"]
@@ -222,6 +226,7 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=2048, help="days of the 0.1-degree dataset")
     parser.add_argument("--jobs", type=int, default=200, help="jobs of the working day")
     parser.add_argument("--users", type=int, default=8, help="users, each with one job at a time")
+    parser.add_argument("--node-memory", default=archive.NODE_MEMORY, help="each node's budget")
     parser.add_argument(
         "--host-mebibytes",
         type=int,

@@ -59,6 +59,9 @@ std::vector<Gauge> list_gauges(const LocalPartialStore::Statistics& statistics,
       {"written_bytes_total", "Entries written to the disks", disks.written_bytes},
       {"fetched_bytes_total", "Entries received from other nodes", fetched_bytes},
       {"evicted_bytes_total", "Entries evicted from the disks", disks.evicted_bytes},
+      {"dropped_bytes_total", "New entries lost before their write", statistics.dropped_bytes},
+      {"memory_refusals_total", "Entries not read or built for lack of memory",
+       statistics.refusal_count},
       {"corrupt_entries_total", "Entries dropped as unreadable", disks.corrupt_entry_count}};
 }
 

@@ -110,6 +110,7 @@ std::optional<Block> LocalPartialStore::copy_entry(const PartialKey& key) {
 
 std::optional<Reservation> LocalPartialStore::try_reserve_memory(std::size_t byte_count) {
   Result<Reservation> reservation = pinned_memory_.reserve_bytes(byte_count);
+  refusal_count_ += reservation ? 0 : 1;
   return reservation ? std::optional(*std::move(reservation)) : std::nullopt;
 }
 
@@ -179,7 +180,9 @@ LocalPartialStore::Statistics LocalPartialStore::get_statistics() const {
   Statistics total{.disks = {.is_loaded = true},
                    .memory_bytes = memory_.get_used_bytes(),
                    .unwritten_bytes = memory_.get_unwritten_bytes(),
-                   .hit_count = hit_count_};
+                   .dropped_bytes = memory_.get_dropped_bytes(),
+                   .hit_count = hit_count_,
+                   .refusal_count = refusal_count_};
   for (const PartialPacks& disk : disks_) {
     const Counters counters = disk.get_statistics();
     for (const auto counter :

@@ -19,7 +19,10 @@ class LocalPartialStore : public PartialStore {
     PartialPacks::Statistics disks;
     std::uint64_t memory_bytes = 0;
     std::uint64_t unwritten_bytes = 0;
+    std::uint64_t dropped_bytes = 0;
     std::uint64_t hit_count = 0;
+    /// Calls of try_reserve_memory() that failed.
+    std::uint64_t refusal_count = 0;
   };
 
   /// `pinned_memory` bounds the entries that callers read or build. All arguments must outlive the
@@ -72,6 +75,7 @@ class LocalPartialStore : public PartialStore {
   PartialMemory memory_;
   std::deque<PartialPacks> disks_;
   std::atomic<std::uint64_t> hit_count_ = 0;
+  std::atomic<std::uint64_t> refusal_count_ = 0;
   mutable std::mutex mutex_;
   /// The datasets of which the memory may hold entries.
   std::set<std::string> dataset_uuids_;

@@ -23,11 +23,12 @@ bool PartialMemory::insert_entry(const PartialKey& key, std::shared_ptr<const Bl
                                  std::optional<EntryInfo> info) {
   const std::size_t memory_bytes = get_block_capacity(bytes->size()) + kBookkeepingBytes;
   const std::scoped_lock lock(mutex_);
-  if (entries_.contains(key) || memory_bytes > pool_.get_limit_bytes()) {
+  if (entries_.contains(key)) {
     return false;
   }
   while (!account_.try_reserve_bytes(memory_bytes)) {
-    if (!evict_entry()) {
+    if (memory_bytes > pool_.get_limit_bytes() || !evict_entry()) {
+      dropped_bytes_ += info ? bytes->size() : 0;
       return false;
     }
   }
@@ -131,7 +132,9 @@ bool PartialMemory::evict_entry() {
   if (order.empty()) {
     return false;
   }
-  erase_entry(entries_.find(*order.front()));
+  const auto entry = entries_.find(*order.front());
+  dropped_bytes_ += entry->second.info ? entry->second.bytes->size() : 0;
+  erase_entry(entry);
   return true;
 }
 

@@ -49,6 +49,8 @@ class PartialMemory {
   /// Removes the entries that derive from the dataset, and all copies.
   void remove_dataset(const std::string& dataset_uuid);
 
+  /// Counts the new entries that had no room, or were evicted before their write.
+  [[nodiscard]] std::uint64_t get_dropped_bytes() const { return dropped_bytes_; }
   [[nodiscard]] std::size_t get_used_bytes() const { return account_.get_used_bytes(); }
   /// Returns the bytes of list_unwritten_entries().
   [[nodiscard]] std::size_t get_unwritten_bytes() const { return unwritten_bytes_; }
@@ -82,6 +84,7 @@ class PartialMemory {
   std::size_t unread_bytes_ = 0;
   std::map<PartialKey, const Entry*> unwritten_entries_;
   std::atomic<std::size_t> unwritten_bytes_ = 0;
+  std::atomic<std::uint64_t> dropped_bytes_ = 0;
   const CachePool& pool_;
   CachePool::Account account_;
 };
