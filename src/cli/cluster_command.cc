@@ -51,6 +51,19 @@ std::string describe_memory(const Json& node) {
              : "";
 }
 
+std::string format_cache_summary(const Json& cluster) {
+  const auto format_sum = [&](const char* name) {
+    std::uint64_t byte_count = 0;
+    for (const Json& node : cluster.at("nodes")) {
+      byte_count += node.value("cache", Json::object()).value(name, std::uint64_t{0});
+    }
+    return format_byte_size(byte_count);
+  };
+  return fmt::format("Cache: {} in memory, {} of {} on disk ({} of checkpoints)",
+                     format_sum("memory_bytes"), format_sum("disk_bytes"),
+                     format_sum("disk_limit_bytes"), format_sum("checkpoint_bytes"));
+}
+
 void print_status(const Json& cluster) {
   Table rows = {{"ID", "ROLE", "STATE", "URL", "MEMORY", "DETAILS"}};
   for (const Json& node : cluster.at("nodes")) {
@@ -59,7 +72,7 @@ void print_status(const Json& cluster) {
                     node.value("reason", node.value("is_leader", false) ? "leader" : "")});
   }
   print_table(rows);
-  fmt::print("\n");
+  fmt::print("\n{}\n", format_cache_summary(cluster));
   print_failure_tolerance(cluster);
   fmt::print("\n{}\n", format_replication_summary(cluster.at("replication")));
   for (const std::string& problem : cluster.value("problems", std::vector<std::string>())) {

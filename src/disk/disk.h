@@ -95,6 +95,10 @@ class Disk {
   /// another epoch must be checked again.
   [[nodiscard]] std::uint64_t get_epoch() const;
 
+  /// The size of the files that their owner deletes by itself as the disk fills.
+  void set_evictable_bytes(std::uint64_t byte_count) { evictable_bytes_ = byte_count; }
+  [[nodiscard]] std::uint64_t get_evictable_bytes() const { return evictable_bytes_; }
+
   [[nodiscard]] const std::filesystem::path& get_path() const { return directory_->get_path(); }
   [[nodiscard]] const DataDirectory& get_directory() const { return *directory_; }
   [[nodiscard]] FileCloser get_file_closer() const;
@@ -142,6 +146,7 @@ class Disk {
   Channel writes_;
   std::int64_t tick_count_ = 0;
   std::atomic<DiskState> state_ = DiskState::healthy;
+  std::atomic<std::uint64_t> evictable_bytes_ = 0;
   std::uint64_t transition_count_ = 0;
   BulkPageTracker bulk_pages_{options_.max_tracked_file_count};
   PeriodicTask monitor_;

@@ -6,13 +6,17 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <thread>
 
+#include "base/blocking_scope.h"
 #include "disk/disk_usage.h"
 #include "memory/block_pool.h"
 
 namespace nearcut {
 namespace {
 
+constexpr std::chrono::milliseconds kEvictionPollInterval{50};
+constexpr int kMaxEvictionWaitCount = 400;
 constexpr std::size_t kMaxNamesPerRequest = 128;
 constexpr std::int64_t kReadAheadOperationCount = 4;
 constexpr std::uint64_t kMinBytesForPreallocation = 2 * kGibibyte;
@@ -150,7 +154,7 @@ Status DiskFile::read_at(std::uint64_t offset, MutableByteSpan destination) cons
   return {};
 }
 
-Status DiskFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
+Status DiskFile::write_at(std::uint64_t offset, ByteSpan bytes, bool is_evictable) const {
   while (!bytes.empty()) {
     const auto piece = std::make_shared<Block>(copy_to_block(
         bytes.first(std::min(bytes.size(), kDiskPieceBytes - offset % kDiskPieceBytes))));
@@ -163,7 +167,18 @@ Status DiskFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
       }
       return file->write_at(offset, piece->get_bytes());
     };
-    NEARCUT_RETURN_IF_ERROR(disk_->run_request(DiskAccess::write, write_piece));
+    Status status;
+    for (int try_count = 1;; ++try_count) {
+      const bool may_get_space = !is_evictable && disk_->get_evictable_bytes() > 0;
+      status = disk_->run_request(DiskAccess::write, write_piece);
+      if (status || status.error().code != ErrorCode::resource_exhausted || !may_get_space ||
+          try_count == kMaxEvictionWaitCount) {
+        break;
+      }
+      const BlockingScope blocking(WaitCause::local_disk);
+      std::this_thread::sleep_for(kEvictionPollInterval);
+    }
+    NEARCUT_RETURN_IF_ERROR(status);
     offset += piece->size();
     bytes = bytes.subspan(piece->size());
   }

@@ -22,7 +22,9 @@ class DiskFile {
   /// Like File::read_at(). It reads nothing ahead.
   [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination) const;
   /// Returns ErrorCode::resource_exhausted if less than get_reserved_bytes() would stay free.
-  [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes) const;
+  /// Unless the file itself `is_evictable`, it first waits for Disk::get_evictable_bytes().
+  [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes,
+                                bool is_evictable = false) const;
 
   /// Asks for contiguous blocks for the first `byte_count` bytes, unless the disk is nearly full.
   /// The size does not change, and truncate_to() frees the unused blocks.

@@ -82,6 +82,8 @@ DiskUsage DiskSet::get_usage() const {
       total.capacity_bytes += usage.capacity_bytes;
       total.available_bytes += usage.available_bytes;
     }
+    total.available_bytes =
+        std::min(total.capacity_bytes, total.available_bytes + disk->get_evictable_bytes());
   }
   return total;
 }

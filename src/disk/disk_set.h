@@ -35,7 +35,7 @@ class DiskSet {
   /// Increases whenever Disk::get_epoch() of a disk does.
   [[nodiscard]] std::uint64_t get_epoch() const;
 
-  /// Sums over the distinct file systems of the healthy disks.
+  /// Sums over the distinct file systems of the healthy disks. Evictable bytes count as available.
   [[nodiscard]] DiskUsage get_usage() const;
 
   /// See NodeRecord::disk_id.

@@ -67,6 +67,9 @@ class NodeScheduler final : private SchedulerHost {
   void prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests) override {
     prefetcher_.prefetch_scan(key, requests);
   }
+  void check_cached_work(const WorkRequest& request) override {
+    prefetcher_.check_cached_work(request);
+  }
   void cancel_work(WorkId work_id) override;
   void push_input_frame(WorkId work_id, Block frame) override;
   void resume_work(WorkId work_id) override;

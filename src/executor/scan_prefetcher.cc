@@ -11,6 +11,12 @@
 namespace nearcut {
 namespace {
 
+/// A check waits for a round trip to the other replicas.
+constexpr std::size_t kCheckThreadCount = 4;
+/// Further tasks find their entries when their scan starts.
+constexpr int kMaxPendingCheckCount = 1024;
+constexpr double kMinCachedFraction = 0.9;
+
 void add_task_input(const QueryPlan& plan, const Work& work, PartialStore* partial_store,
                     SegmentLoad& load) {
   const Source& source = plan.sources.front();
@@ -32,7 +38,8 @@ void add_task_input(const QueryPlan& plan, const Work& work, PartialStore* parti
 ScanPrefetcher::ScanPrefetcher(SchedulerLoop& scheduler, DataService& data)
     : scheduler_(scheduler),
       data_(data),
-      threads_("scan-prefetch", std::numeric_limits<std::size_t>::max()) {}
+      threads_("scan-prefetch", std::numeric_limits<std::size_t>::max()),
+      check_threads_("cache-check", kCheckThreadCount) {}
 
 void ScanPrefetcher::prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests) {
   threads_.post([this, key, requests = requests]() mutable {
@@ -56,9 +63,33 @@ void ScanPrefetcher::prefetch_scan(const ScanKey& key, const std::vector<WorkReq
   });
 }
 
+void ScanPrefetcher::check_cached_work(const WorkRequest& request) {
+  const auto job = std::dynamic_pointer_cast<const PlannedJob>(request.description);
+  if (!job || !can_reuse_work(job->get_plan(), request.work) ||
+      pending_check_count_ >= kMaxPendingCheckCount) {
+    return;
+  }
+  ++pending_check_count_;
+  check_threads_.post(
+      [this, weak_job = std::weak_ptr(job), work = request.work, work_id = request.work_id] {
+        --pending_check_count_;
+        const auto checked_job = weak_job.lock();
+        if (!checked_job) {
+          return;
+        }
+        PartialStore& store = *data_.find_partial_store();
+        locate_work_entries(checked_job->get_plan(), work, &store);
+        if (get_cached_fraction(checked_job->get_plan(), work, store) >= kMinCachedFraction) {
+          scheduler_.post_input(
+              [work_id](Scheduler& scheduler) { scheduler.handle_work_cached(work_id); });
+        }
+      });
+}
+
 void ScanPrefetcher::stop_prefetches() {
   is_stopping_ = true;
   threads_.stop();
+  check_threads_.stop();
 }
 
 }  // namespace nearcut

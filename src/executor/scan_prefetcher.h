@@ -10,12 +10,13 @@
 
 namespace nearcut {
 
-/// Implements SchedulerHost::prefetch_scan(). Thread-safe.
+/// Implements SchedulerHost::prefetch_scan() and check_cached_work(). Thread-safe.
 class ScanPrefetcher final : private BlockingObserver {
  public:
   ScanPrefetcher(SchedulerLoop& scheduler, DataService& data);
 
   void prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests);
+  void check_cached_work(const WorkRequest& request);
   /// Cancels the waits for disks, and joins the threads.
   void stop_prefetches();
 
@@ -31,6 +32,8 @@ class ScanPrefetcher final : private BlockingObserver {
   std::atomic<bool> is_stopping_ = false;
   std::atomic<int> waiter_count_ = 0;
   ThreadPool threads_;
+  std::atomic<int> pending_check_count_ = 0;
+  ThreadPool check_threads_;
 };
 
 }  // namespace nearcut

@@ -155,7 +155,7 @@ Status PartialPacks::write_entries(const PackHeader& header, std::span<const New
     for (; !entries.empty() && offset < kMaxPackBytes; entries = entries.subspan(1)) {
       const NewEntry& entry = entries.front();
       if (const std::shared_ptr<const Block> bytes = find_bytes(entry.key)) {
-        NEARCUT_RETURN_IF_ERROR(file.write_at(offset, bytes->get_bytes()));
+        NEARCUT_RETURN_IF_ERROR(file.write_at(offset, bytes->get_bytes(), /*is_evictable=*/true));
         records.push_back(
             {.key = entry.key,
              .location = {.offset = offset,
@@ -174,6 +174,7 @@ Status PartialPacks::write_entries(const PackHeader& header, std::span<const New
     }
     NEARCUT_RETURN_IF_ERROR(append_to_index(*pack, std::move(encoded_records)));
 
+    disk_.set_evictable_bytes(disk_.get_evictable_bytes() + offset - pack->data_bytes);
     const std::scoped_lock lock(mutex_);
     statistics_.written_bytes += offset - pack->data_bytes;
     pack->data_bytes = offset;
@@ -392,7 +393,10 @@ Status PartialPacks::evict_packs(const Limits& limits) {
   }
   next_eviction_time_ =
       start_time + kEvictionSleepToWorkRatio * (get_thread_cpu_time() - start_cpu_time);
-  return delete_packs([&](const Pack& pack) { return evicted_packs.contains(&pack); });
+  const Status status =
+      delete_packs([&](const Pack& pack) { return evicted_packs.contains(&pack); });
+  disk_.set_evictable_bytes(get_statistics().used_bytes);
+  return status;
 }
 
 Status PartialPacks::delete_packs(const std::function<bool(const Pack&)>& is_selected) {

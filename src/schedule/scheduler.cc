@@ -277,6 +277,10 @@ void Scheduler::handle_transfer_progress(const std::string& node_id) {
   implementation_->begin_input().handle_transfer_progress(node_id);
 }
 
+void Scheduler::handle_work_cached(WorkId work_id) {
+  implementation_->begin_input().get_worker().get_runner().handle_work_cached(work_id);
+}
+
 void Scheduler::handle_checkpoint_loaded(WorkId work_id, std::optional<Block> partial) {
   implementation_->begin_input().get_worker().get_runner().handle_checkpoint_loaded(
       work_id, std::move(partial));

@@ -273,6 +273,8 @@ class SchedulerHost {
   /// Reads what the queued `requests` need of the local segment `key` into the page cache, and
   /// calls Scheduler::handle_scan_prefetched(), even after an error.
   virtual void prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests) = 0;
+  /// May call Scheduler::handle_work_cached() for the queued `request`.
+  virtual void check_cached_work(const WorkRequest& /*request*/) {}
   /// Makes the work fail soon, even if it is blocked. Like the next two methods, this ignores work
   /// that has already ended.
   virtual void cancel_work(WorkId work_id) = 0;
@@ -357,6 +359,8 @@ class Scheduler {
   void handle_work_finished(WorkId work_id, WorkOutcome outcome);
   /// `loaded_bytes` were not cached before.
   void handle_scan_prefetched(const ScanKey& key, std::size_t loaded_bytes);
+  /// The partial store replaces nearly all input of the work, so it need not wait for a scan.
+  void handle_work_cached(WorkId work_id);
   /// `partial` is absent if the CheckpointArchive has lost it.
   void handle_checkpoint_loaded(WorkId work_id, std::optional<Block> partial);
   /// `parent` is MergeRequest::left after the merge.

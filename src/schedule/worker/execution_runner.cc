@@ -49,6 +49,10 @@ void ExecutionRunner::start_execution(const std::shared_ptr<WorkerJob>& job,
   job->attached_work_ids[command.execution_id()] = work_id;
   slots_.count_execution(execution, 1);
   queue_.add_execution(execution);
+  if (execution.get_scan_key() && slots_.has_concurrent_scans() && slots_.has_cold_reads()) {
+    context_.host.check_cached_work(
+        {work_id, job->identity, job->description, execution.get_work()});
+  }
 }
 
 void ExecutionRunner::release_execution(WorkerJob& job, ExecutionId execution_id) {
@@ -129,6 +133,18 @@ void ExecutionRunner::handle_scan_prefetched(const ScanKey& key, std::size_t loa
   if (loaded_bytes > 0) {
     slots_.record_cold_read();
   }
+}
+
+void ExecutionRunner::handle_work_cached(WorkId work_id) {
+  const auto entry = executions_.find(work_id);
+  if (entry == executions_.end() || entry->second.get_phase() != Phase::queued) {
+    return;
+  }
+  WorkerExecution& execution = entry->second;
+  queue_.remove_execution(execution);
+  slots_.count_execution(execution, -1);
+  execution.remove_scan_key();
+  queue_.add_execution(execution);
 }
 
 void ExecutionRunner::handle_checkpoint_loaded(WorkId work_id, std::optional<Block> partial) {

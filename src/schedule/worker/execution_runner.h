@@ -54,6 +54,7 @@ class ExecutionRunner {
   void handle_input_consumed(WorkId work_id);
   void handle_work_finished(WorkId work_id, const WorkOutcome& outcome);
   void handle_scan_prefetched(const ScanKey& key, std::size_t loaded_bytes);
+  void handle_work_cached(WorkId work_id);
   void handle_checkpoint_loaded(WorkId work_id, std::optional<Block> partial);
   void handle_payload_sent(SendToken token);
   [[nodiscard]] bool has_merge(WorkId work_id) const { return merger_.has_merge(work_id); }

@@ -1,6 +1,7 @@
 #include "schedule/worker/work_queue.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace nearcut::schedule {
 namespace {
@@ -66,10 +67,12 @@ void WorkQueue::add_execution(WorkerExecution& execution) {
     waiting_jobs_.push_back(&job);
     job.last_scan_index = started_scan_count_;
   }
-  // Work for which a copy or a combiner already holds memory precedes the job's new tasks.
+  // Work for which a copy or a combiner already holds memory precedes the job's new tasks, and
+  // cached tasks precede those that wait for a scan.
   const auto get_rank = [](const WorkerExecution* entry) {
     const Work& work = entry->get_work();
-    return std::pair(work.output != WorkOutput::cut_stream, work.input != WorkInput::root_partial);
+    return std::tuple(work.output != WorkOutput::cut_stream, work.input != WorkInput::root_partial,
+                      entry->get_scan_key().has_value());
   };
   queue.insert(std::ranges::upper_bound(queue, get_rank(&execution), {}, get_rank), &execution);
 }

@@ -48,6 +48,8 @@ class WorkerExecution {
   }
   /// Returns nothing if the work cannot share a scan.
   [[nodiscard]] const std::optional<ScanKey>& get_scan_key() const { return scan_key_; }
+  /// Requires that no queue has the execution.
+  void remove_scan_key() { scan_key_.reset(); }
   /// Requires a scan key.
   [[nodiscard]] IndexRange get_scan_steps() const { return scan_steps_; }
   [[nodiscard]] std::uint32_t get_placement_rank() const { return command_.placement_rank(); }
