@@ -19,10 +19,6 @@
 namespace nearcut {
 namespace {
 
-/// A job of few tasks is divided until they fit the work pool of a node of 64 MiB, if that is
-/// cheap.
-constexpr double kSmallWorkBytes = 7.5 * kMebibyte;
-constexpr double kSmallJobTaskCount = 1024;
 /// Work above these sizes is divided if that costs little repeated decompression.
 constexpr double kTargetWorkBytes = 10 * kMebibyte;
 constexpr double kTargetPeriodPartialBytes = 512 * kKibibyte;
@@ -449,8 +445,7 @@ bool has_large_period_partials(const QueryPlan& plan, const WorkSize& size) {
 bool exceeds_memory_target(const QueryPlan& plan, const WorkSize& size) {
   return size.get_fraction_of_limit() > 1 ||
          size.memory_bytes >
-             (size.task_count < kSmallJobTaskCount ? kSmallWorkBytes : kTargetWorkBytes) +
-                 static_cast<double>(get_external_memory_bytes(plan)) ||
+             kTargetWorkBytes + static_cast<double>(get_external_memory_bytes(plan)) ||
          has_large_period_partials(plan, size);
 }
 

@@ -145,7 +145,16 @@ void FrameReader::fill_buffer(SeriesBuffer& series, std::int64_t frame_index,
   series.byte_count = metadata.frames[last_index].get_end_offset() - offset;
   ++read_count_;
   statistics.read_bytes += series.byte_count;
-  if (!file_->read_at(offset, buffer_.subspan(series.buffer_offset, series.byte_count))) {
+  const MutableByteSpan bytes = buffer_.subspan(series.buffer_offset, series.byte_count);
+  bool is_valid = file_->read_at(offset, bytes).has_value();
+  // The bytes are in the processor's cache now, but not at their time step.
+  for (std::int64_t index = frame_index; index <= last_index && is_valid; ++index) {
+    const FrameLocation frame = metadata.frames[index];
+    is_valid =
+        frame.stored_bytes == 0 ||
+        verify_frame(metadata, index, bytes.subspan(frame.offset - offset, frame.stored_bytes));
+  }
+  if (!is_valid) {
     // The reads of single frames find the bad sector.
     series = {};
   }
@@ -158,22 +167,17 @@ Result<ByteSpan> FrameReader::read_frame(std::int64_t frame_index, std::byte* de
   const FrameLocation location = metadata.frames[frame_index];
   const MutableByteSpan stored(destination, location.stored_bytes);
   const auto verify_stored = [&] { return verify_frame(metadata, frame_index, stored); };
-  const auto read_stored = [&] {
-    ++read_count_;
-    statistics.read_bytes += stored.size();
-    return file_->read_at(location.offset, stored).and_then(verify_stored);
-  };
   SeriesBuffer* const series = find_series(frame_index);
   if (series != nullptr && !series->has_frame(location) && stored.size() <= series->capacity) {
     fill_buffer(*series, frame_index, is_needed, statistics);
   }
-  Result<ByteSpan> frame =
-      series != nullptr && series->has_frame(location)
-          ? verify_frame(
-                metadata, frame_index,
-                buffer_.subspan(series->buffer_offset + location.offset - series->file_offset,
-                                stored.size()))
-          : read_stored();
+  if (series != nullptr && series->has_frame(location)) {
+    return buffer_.subspan(series->buffer_offset + location.offset - series->file_offset,
+                           stored.size() - kChecksumBytes);
+  }
+  ++read_count_;
+  statistics.read_bytes += stored.size();
+  Result<ByteSpan> frame = file_->read_at(location.offset, stored).and_then(verify_stored);
   if (frame || metadata.format_version < kShardFormatVersion || !is_restorable(frame.error())) {
     return frame;
   }

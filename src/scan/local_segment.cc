@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "storage/codec/chunk_codec.h"
+#include "storage/codec/panel_prefetch.h"
 #include "storage/codec/strip_selection.h"
 #include "storage/segment_store.h"
 #include "storage/shard_chunks.h"
@@ -216,6 +217,7 @@ Result<EncodedChunk> LocalSegment::read_frames(std::size_t shard_index,
           return frame_index < 0 ? Status()
                                  : read_frame(frame_index, is_upper ? panel.upper : panel.lower);
         }));
+    prefetch_panel(frames, 0);
     if (!are_frames_valid(frames)) {
       return make_error(ErrorCode::data_loss, "malformed frame in chunk_index={}", chunk_index);
     }

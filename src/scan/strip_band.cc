@@ -5,6 +5,7 @@
 
 #include "scan/strip_sums.h"
 #include "storage/codec/difference_reader.h"
+#include "storage/codec/panel_prefetch.h"
 #include "storage/codec/strip_dispatch.h"
 #include "storage/codec/strip_selection.h"
 
@@ -114,6 +115,7 @@ class ChunkLoader {
   void keep_cells(std::size_t count) { band_.used_cell_count += round_up(count, kStripWidth); }
 
   [[nodiscard]] bool add_panel(const Panel& panel) {
+    prefetch_panel(*input_.chunk.frames, &panel - input_.chunk.frames->panels.data() + 1);
     const IndexRange columns = intersect_ranges(panel.columns, input_.window.columns);
     if (columns.empty()) {
       return true;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "base/mix_bits.h"
 #include "grid/time_segments.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
@@ -73,8 +72,8 @@ ScanBox make_scan_box(const QueryPlan& plan) {
   };
   // A box around the globe can end in the tile in which it starts.
   const std::int64_t max_width = lon_count - wrap_index(source.lon_offset, lon_count) % shape.lon;
-  return {mix_bits(compute_crc32c(as_byte_span(dataset.uuid)), dataset.version),
-          locate_cell(0, 0, 0, 0),
+  // Readers find out per step whether two versions have the same shards.
+  return {compute_crc32c(as_byte_span(dataset.uuid)), locate_cell(0, 0, 0, 0),
           locate_cell(grid.time->size() - 1, grid.level->size() - 1, grid.lat->size() - 1,
                       std::min(grid.lon->size(), max_width) - 1)};
 }

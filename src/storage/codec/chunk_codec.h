@@ -14,7 +14,7 @@ namespace nearcut {
 
 /// Returns the stack memory that decode_chunk() touches at most.
 [[nodiscard]] constexpr std::size_t get_decoder_stack_bytes(std::size_t cell_count) {
-  return cell_count + 52 * kKibibyte;
+  return cell_count + 64 * kKibibyte;
 }
 
 /// Returns a block of `size` bytes that kCodecPaddingBytes follow.

@@ -8,6 +8,7 @@
 
 #include "storage/binary_encoding.h"
 #include "storage/codec/chunk_values.h"
+#include "storage/codec/panel_prefetch.h"
 #include "storage/codec/strip_selection.h"
 
 namespace nearcut {
@@ -81,6 +82,7 @@ std::optional<ChunkFrames> parse_joined_frames(ByteSpan bytes) {
 template <typename Visitor>
 bool visit_panels(const ChunkFrames& frames, const Window& window, const Visitor& visit) {
   return std::ranges::all_of(frames.get_panels(), [&](const Panel& panel) {
+    prefetch_panel(frames, &panel - frames.panels.data() + 1);
     const IndexRange columns = intersect_ranges(panel.columns, window.columns);
     return columns.empty() ||
            visit(panel, Window{window.rows, shift_range(columns, -panel.columns.begin)},
@@ -99,14 +101,6 @@ void fill_background(const ChunkFrames& frames, const Window& window, std::byte*
   copy_cells({ValueLayout::constant, frames.element_bytes,
               std::as_bytes(std::span(&frames.background, 1)).first(frames.element_bytes)},
              cells, cells, destination, static_cast<std::int64_t>(row_stride));
-}
-
-bool decode_layers(const Panel& panel, const Window& window, std::byte* destination,
-                   std::size_t row_stride, Word* validity) {
-  alignas(64) Word discarded_words[strips::get_bitmap_bytes(strips::kMaxWordCount) / sizeof(Word)];
-  Word* const words = validity != nullptr ? validity : discarded_words;
-  return strips::decode_window(panel.upper, window, destination, row_stride, words) &&
-         strips::overlay_window(panel.lower, window, destination, row_stride, words);
 }
 
 }  // namespace
@@ -191,7 +185,7 @@ bool decode_frames(const ChunkFrames& frames, const Window& window, std::byte* d
                               static_cast<std::int64_t>(frames.element_bytes);
         Word* const words = validity != nullptr ? validity + first_word : nullptr;
         if (!panel.upper.empty() && !panel.lower.empty()) {
-          return decode_layers(panel, part, cells, row_stride, words);
+          return strips::decode_layers(panel.upper, panel.lower, part, cells, row_stride, words);
         }
         if (const ByteSpan frame = panel.upper.empty() ? panel.lower : panel.upper;
             !frame.empty()) {

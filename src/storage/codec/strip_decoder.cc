@@ -13,19 +13,14 @@ class WindowWriter {
  public:
   static constexpr std::size_t kMaxRowCount = DifferenceReader<PortableKernels, T>::kMaxRowCount;
 
-  /// With `is_overlay`, only valid cells are written.
-  WindowWriter(const Window& window, T* destination, std::size_t row_stride,
-               bool is_overlay = false)
-      : window_(window),
-        destination_(destination),
-        row_stride_(row_stride),
-        is_overlay_(is_overlay) {}
+  WindowWriter(const Window& window, T* destination, std::size_t row_stride)
+      : window_(window), destination_(destination), row_stride_(row_stride) {}
 
   /// Calls write_rows(destination, row_stride), which writes `row_count` whole rows of `strip`,
   /// and keeps their cells in the window. The rows lie either before or within those of the window.
   template <typename Kernels, typename Function>
   void write_strip(std::size_t strip, std::int64_t first_row, std::size_t row_count,
-                   const Word* validity, const Function& write_rows) {
+                   const Function& write_rows) {
     const auto first_column = static_cast<std::int64_t>(strip * kStripWidth);
     const IndexRange columns =
         intersect_ranges(window_.columns, {first_column, first_column + std::int64_t{kStripWidth}});
@@ -39,17 +34,7 @@ class WindowWriter {
     if (is_whole || cells == nullptr) {
       return;
     }
-    const std::int64_t shift = columns.begin - first_column;
-    const T* source = whole_rows_ + shift;
-    if (is_overlay_) {
-      const Word column_bits = ~Word{0} >> (kStripWidth - columns.size());
-      for (std::size_t row = 0; row < row_count; ++row) {
-        Kernels::copy_selected_cells(source + row * kStripWidth,
-                                     validity[row] >> shift & column_bits,
-                                     cells + row * row_stride);
-      }
-      return;
-    }
+    const T* source = whole_rows_ + (columns.begin - first_column);
     for (std::size_t row = 0; row < row_count; ++row) {
       Kernels::copy_partial_row(source + row * kStripWidth, columns.size(),
                                 cells + row * row_stride);
@@ -60,34 +45,43 @@ class WindowWriter {
   const Window window_;
   T* const destination_;
   const std::size_t row_stride_;
-  const bool is_overlay_;
   alignas(64) T whole_rows_[(kMaxRowCount + 1) * kStripWidth];
 };
 
-template <typename Kernels, typename T>
-bool decode_differences(ByteSpan frame, const Window& window, WindowWriter<T>& writer,
-                        Word* validity, const Word* upper_validity) {
-  DifferenceReader<Kernels, T> reader;
-  if (!reader.open_frame(frame, window, validity, upper_validity)) {
+/// Decodes one frame, or the upper and the lower frame of a panel.
+template <typename Kernels, typename T, std::size_t kLayerCount>
+bool decode_differences(const std::array<ByteSpan, kLayerCount>& frames, const Window& window,
+                        WindowWriter<T>& writer, Word* validity, Word* lower_validity = nullptr) {
+  DifferenceReader<Kernels, T> readers[kLayerCount];
+  if (!readers[0].open_frame(frames.front(), window, validity) ||
+      (kLayerCount > 1 &&
+       !readers[kLayerCount - 1].open_frame(frames.back(), window, lower_validity, validity))) {
     return false;
   }
   for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
-    reader.start_strip(strip);
+    for (auto& reader : readers) {
+      reader.start_strip(strip);
+    }
     for (std::int64_t row = 0; row < window.rows.end;) {
-      const DifferenceRows<T> rows = reader.read_rows(std::min<std::size_t>(
+      const auto row_count = std::min<std::size_t>(
           WindowWriter<T>::kMaxRowCount,
-          (row < window.rows.begin ? window.rows.begin : window.rows.end) - row));
-      if (rows.residuals == nullptr) {
-        return false;
+          (row < window.rows.begin ? window.rows.begin : window.rows.end) - row);
+      std::array<DifferenceRows<T>, kLayerCount> layers;
+      for (std::size_t layer = 0; layer < kLayerCount; ++layer) {
+        layers[layer] = readers[layer].read_rows(row_count);
+        if (layers[layer].residuals == nullptr) {
+          return false;
+        }
       }
       writer.template write_strip<Kernels>(
-          strip, row, rows.row_count, rows.validity, [&](T* destination, std::size_t row_stride) {
-            if (upper_validity != nullptr) {
-              return Kernels::template write_rows<Missing::kept>(rows, destination, row_stride);
+          strip, row, row_count, [&](T* destination, std::size_t row_stride) {
+            if constexpr (kLayerCount == 1) {
+              Kernels::template write_rows<Missing::filled>(layers[0], destination, row_stride);
+            } else {
+              write_layers(Kernels(), layers[0], layers[1], destination, row_stride);
             }
-            Kernels::template write_rows<Missing::filled>(rows, destination, row_stride);
           });
-      row += static_cast<std::int64_t>(rows.row_count);
+      row += static_cast<std::int64_t>(row_count);
     }
   }
   return true;
@@ -140,7 +134,7 @@ bool decode_levels(BinaryDecoder body, const FrameHeader header, const Window& w
     for (std::int64_t row = window.rows.begin; row < window.rows.end; row += kMaxRowCount) {
       const LevelRows rows = planes.get_rows(strip * header.get_row_count() + row,
                                              std::min(kMaxRowCount, window.rows.end - row));
-      writer.template write_strip<Kernels>(strip, row, rows.row_count, rows.validity,
+      writer.template write_strip<Kernels>(strip, row, rows.row_count,
                                            [&](auto* destination, std::size_t stride) {
                                              Kernels::write_levels(rows, destination, stride);
                                            });
@@ -151,7 +145,7 @@ bool decode_levels(BinaryDecoder body, const FrameHeader header, const Window& w
 
 template <typename T>
 bool decode_typed_window(ByteSpan frame, const Window& window, T* destination,
-                         std::size_t row_stride, Word* validity, const Word* upper_validity) {
+                         std::size_t row_stride, Word* validity) {
   BinaryDecoder body(frame);
   const auto header = body.read_number<FrameHeader>();
   if (header.kind == FrameKind::raw) {
@@ -164,7 +158,7 @@ bool decode_typed_window(ByteSpan frame, const Window& window, T* destination,
     }
     return !body.is_truncated();
   }
-  WindowWriter<T> writer(window, destination, row_stride, upper_validity != nullptr);
+  WindowWriter<T> writer(window, destination, row_stride);
   if constexpr (sizeof(T) == 1) {
     if (header.kind == FrameKind::levels) {
       return call_with_kernels([&]<typename Kernels>(Kernels) {
@@ -173,18 +167,16 @@ bool decode_typed_window(ByteSpan frame, const Window& window, T* destination,
     }
   }
   return call_with_kernels([&]<typename Kernels>(Kernels) {
-    return decode_differences<Kernels>(frame, window, writer, validity, upper_validity);
+    return decode_differences<Kernels>(std::array{frame}, window, writer, validity);
   });
 }
 
-bool decode_untyped_window(ByteSpan frame, const Window& window, std::byte* destination,
-                           std::size_t row_stride, Word* validity, const Word* upper_validity) {
-  const auto header = BinaryDecoder(frame).read_number<FrameHeader>();
+/// Returns `decode(destination)`, with a pointer to the elements of `frame`.
+template <typename Function>
+bool call_with_elements(ByteSpan frame, std::byte* destination, const Function& decode) {
   bool is_valid = false;
-  visit_element_size(header.element_bytes, [&]<typename T>(T) {
-    is_valid = decode_typed_window(frame, window, reinterpret_cast<T*>(destination), row_stride,
-                                   validity, upper_validity);
-  });
+  visit_element_size(BinaryDecoder(frame).read_number<FrameHeader>().element_bytes,
+                     [&]<typename T>(T) { is_valid = decode(reinterpret_cast<T*>(destination)); });
   return is_valid;
 }
 
@@ -206,19 +198,28 @@ std::optional<FrameHeader> read_header(ByteSpan frame) {
 bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
                    std::size_t row_stride, Word* validity) {
   Bitmap discarded_validity;
-  return decode_untyped_window(frame, window, destination, row_stride,
-                               validity != nullptr ? validity : discarded_validity.words,
-                               /*upper_validity=*/nullptr);
+  return call_with_elements(frame, destination, [&](auto* elements) {
+    return decode_typed_window(frame, window, elements, row_stride,
+                               validity != nullptr ? validity : discarded_validity.words);
+  });
 }
 
-bool overlay_window(ByteSpan frame, const Window& window, std::byte* destination,
-                    std::size_t row_stride, Word* validity) {
+bool decode_layers(ByteSpan upper, ByteSpan lower, const Window& window, std::byte* destination,
+                   std::size_t row_stride, Word* validity) {
+  Bitmap discarded_validity;
   Bitmap lower_validity;
-  if (!decode_untyped_window(frame, window, destination, row_stride, lower_validity.words,
-                             validity)) {
+  validity = validity != nullptr ? validity : discarded_validity.words;
+  const auto decode_elements = [&]<typename T>(T* elements) {
+    WindowWriter<T> writer(window, elements, row_stride);
+    return call_with_kernels([&]<typename Kernels>(Kernels) {
+      return decode_differences<Kernels>(std::array{upper, lower}, window, writer, validity,
+                                         lower_validity.words);
+    });
+  };
+  if (!call_with_elements(upper, destination, decode_elements)) {
     return false;
   }
-  const std::size_t row_count = BinaryDecoder(frame).read_number<FrameHeader>().get_row_count();
+  const std::size_t row_count = BinaryDecoder(upper).read_number<FrameHeader>().get_row_count();
   const std::size_t end_word = (window.get_end_strip() - 1) * row_count + window.rows.end;
 #pragma omp simd
   for (std::size_t index = window.get_first_strip() * row_count; index < end_word; ++index) {

@@ -36,11 +36,11 @@ struct Window {
 [[nodiscard]] bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
                                  std::size_t row_stride, Word* validity = nullptr);
 
-/// Follows decode_window() of the upper frame of a panel, which has written `validity`. Writes the
-/// valid cells of the lower `frame` that are not valid there, and adds them to `validity`. `frame`
-/// is of FrameKind::differences.
-[[nodiscard]] bool overlay_window(ByteSpan frame, const Window& window, std::byte* destination,
-                                  std::size_t row_stride, Word* validity);
+/// Like decode_window(), for the cells of both layers of a panel, which are of
+/// FrameKind::differences and have the same shape.
+[[nodiscard]] bool decode_layers(ByteSpan upper, ByteSpan lower, const Window& window,
+                                 std::byte* destination, std::size_t row_stride,
+                                 Word* validity = nullptr);
 
 /// The bits of stored values, zero-extended.
 struct ValueSummary {

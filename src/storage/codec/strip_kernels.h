@@ -190,17 +190,6 @@ struct PortableKernels {
     }
   }
 
-  /// Copies the elements of `source` whose bits are set, and accesses no other of `destination`.
-  template <typename T>
-  static void copy_selected_cells(const T* source, Word bits, T* destination) {
-    while (bits != 0) {
-      const int first = std::countr_zero(bits);
-      const int count = std::countr_one(bits >> first);
-      copy_partial_row(source + first, count, destination + first);
-      bits &= bits + (Word{1} << first);
-    }
-  }
-
   /// Copies exactly `count` elements, 1 to 2 * kSize, by two overlapping copies of a fixed size.
   template <typename T, std::size_t kSize = kStripWidth / 2>
   static void copy_partial_row(const T* source, std::size_t count, T* destination) {
@@ -212,5 +201,13 @@ struct PortableKernels {
     }
   }
 };
+
+/// Like write_rows() with Missing::filled, for the cells of both layers. None is valid in both.
+template <typename Kernels, typename T>
+void write_layers(Kernels, const DifferenceRows<T>& upper, const DifferenceRows<T>& lower,
+                  T* destination, std::size_t row_stride) {
+  Kernels::template write_rows<Missing::filled>(upper, destination, row_stride);
+  Kernels::template write_rows<Missing::kept>(lower, destination, row_stride);
+}
 
 }  // namespace nearcut::strips

@@ -78,21 +78,6 @@ struct Avx512Kernels : Avx2Kernels {
     }
   }
 
-  template <typename T>
-  [[NEARCUT_AVX512_VBMI2]] static void copy_selected_cells(const T* source, Word bits,
-                                                           T* destination) {
-    if constexpr (sizeof(T) == 1) {
-      _mm256_mask_storeu_epi8(destination, bits, load_256(source));
-    } else if constexpr (sizeof(T) == 2) {
-      _mm512_mask_storeu_epi16(destination, bits, _mm512_loadu_si512(source));
-    } else if constexpr (sizeof(T) == 4) {
-      _mm512_mask_storeu_epi32(destination, bits, _mm512_loadu_si512(source));
-      _mm512_mask_storeu_epi32(destination + 16, bits >> 16, _mm512_loadu_si512(source + 16));
-    } else {
-      PortableKernels::copy_selected_cells(source, bits, destination);
-    }
-  }
-
   [[NEARCUT_AVX512_VBMI2]] static const std::uint8_t* unpack_group(const std::uint8_t* packed,
                                                                    std::size_t descriptor,
                                                                    std::int16_t* numbers) {
@@ -229,5 +214,28 @@ struct Avx512Kernels : Avx2Kernels {
     }
   }
 };
+
+/// Stores each row once.
+[[NEARCUT_AVX512_VBMI2]] inline void write_layers(Avx512Kernels,
+                                                  const DifferenceRows<std::uint16_t> upper,
+                                                  const DifferenceRows<std::uint16_t> lower,
+                                                  std::uint16_t* destination,
+                                                  std::size_t row_stride) {
+  const std::uint16_t* upper_residuals = upper.residuals;
+  const std::uint16_t* lower_residuals = lower.residuals;
+  __m512i upper_values = _mm512_load_si512(upper.predictions);
+  __m512i lower_values = _mm512_load_si512(lower.predictions);
+  const __m512i fill = _mm512_set1_epi16(static_cast<std::int16_t>(upper.fill));
+  for (std::size_t row = 0; row < upper.row_count; ++row, destination += row_stride) {
+    upper_values = Avx512Kernels::add_residuals(upper_values, upper.presence[row], upper_residuals);
+    lower_values = Avx512Kernels::add_residuals(lower_values, lower.presence[row], lower_residuals);
+    _mm512_storeu_si512(
+        destination,
+        _mm512_mask_mov_epi16(_mm512_mask_mov_epi16(fill, lower.validity[row], lower_values),
+                              upper.validity[row], upper_values));
+  }
+  _mm512_store_si512(upper.predictions, upper_values);
+  _mm512_store_si512(lower.predictions, lower_values);
+}
 
 }  // namespace nearcut::strips
