@@ -12,7 +12,7 @@ using AxisValues = std::array<std::int64_t, 4>;
 
 /// Identifies a run of input segments, equally in all jobs.
 struct ScanKey {
-  /// A hash of the dataset and its version.
+  /// A hash of the dataset, which is the same in all its versions.
   std::uint64_t dataset_hash = 0;
   /// A SegmentPosition, with the run's first time index in place of its time position.
   AxisValues indices{};
