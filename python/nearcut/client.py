@@ -23,6 +23,11 @@ from nearcut.query_values import (
 )
 
 _REWRITE_POLL_SECONDS = 0.5
+# Each axis that only results have, and the axis that it replaces.
+RESULT_AXES = {
+    **dict.fromkeys(("month", "season", "calendar_day"), "time"),
+    **dict.fromkeys(("point", "region", "bin"), "lon"),
+}
 
 
 class Dataset:
@@ -41,9 +46,15 @@ class Dataset:
         level: Bounds = None,
         lat: Bounds = None,
         lon: Bounds = None,
+        **result_axes: Bounds,
     ) -> Query:
-        """Starts a query. An axis takes a pair or a slice of inclusive bounds, or one value."""
-        axes = omit_absent_values(time=time, level=level, lat=lat, lon=lon)
+        """Starts a query. An axis takes a pair or a slice of inclusive bounds, or one value.
+
+        A saved result may also have `month`, `season`, `calendar_day`, `point`, `region` or `bin`.
+        """
+        if unknown_names := result_axes.keys() - RESULT_AXES.keys():
+            raise TypeError(f"select() got an unexpected keyword argument {min(unknown_names)!r}")
+        axes = omit_absent_values(time=time, level=level, lat=lat, lon=lon, **result_axes)
         box = {
             axis_name: convert_bounds(axis_name, bounds)
             for axis_name, bounds in axes.items()

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from nearcut.client import Client, Dataset
+from nearcut.client import RESULT_AXES, Client, Dataset
 from nearcut.description import BOUNDS_DIMENSION, ResultDescription, ResultVariable
 from nearcut.errors import JsonObject, NearcutError, NotFoundError, ResourceExhaustedError
 from nearcut.query import Query
@@ -69,26 +69,37 @@ class DatasetReader:
         if BOUNDS_DIMENSION in coordinate.dimensions:
             return np.column_stack([axis["lower_bounds"], axis["upper_bounds"]])
         # `coordinate` describes only the first cell, which float32 may hold unlike the others.
-        values = np.array(axis["values"], np.float64)
+        auxiliary_values = axis.get("auxiliary_coordinates", {}).get(coordinate.name)
+        values = np.array(auxiliary_values or axis["values"], np.float64)
         narrowed_values = values.astype(coordinate.dtype)
         return narrowed_values if np.array_equal(narrowed_values, values) else values
 
     def get_block_sizes(self, key: str) -> dict[str, int]:
         """Returns the "segment_shape" or "chunk_shape" by axis name."""
-        return dict(zip(("time", "lat", "lon"), self.metadata[key], strict=True), level=1)
+        sizes = dict(zip(("time", "lat", "lon"), self.metadata[key], strict=True), level=1)
+        return {name: sizes[RESULT_AXES.get(name, name)] for name in self.metadata["axes"]}
 
     def read_cells(self, variable: ResultVariable, cells: Iterable[range]) -> np.ndarray:
         axes = dict(zip(variable.dimensions, cells, strict=True))
         box = {name: [self._get_label(name, axes[name][end]) for end in (0, -1)] for name in axes}
         query = self._dataset.select(variable.name, **box)
-        if steps := {name: indices.step for name, indices in axes.items() if indices.step > 1}:
+        # `stride` needs both lat and lon, so a query reads all cells of a range along other axes.
+        has_map = {"lat", "lon"} <= axes.keys()
+        steps, local_steps = {}, []
+        for name, indices in axes.items():
+            grid_name = RESULT_AXES.get(name, name)
+            is_remote = has_map or grid_name in ("time", "level")
+            steps |= {grid_name: indices.step} if is_remote and indices.step > 1 else {}
+            local_steps.append(slice(None, None, 1 if is_remote else indices.step))
+            axes[name] = indices if is_remote else range(indices[0], indices[-1] + 1)
+        if steps:
             query = query.filter("stride", **steps)
         values = np.empty([len(indices) for indices in axes.values()], variable.dtype)
         with start_stream(query) as stream:
             self._check_description(stream.read_description(), values.shape, box)
             for buffer in stream:
                 values[buffer.index] = buffer.data
-        return values
+        return np.asarray(values[tuple(local_steps)])
 
     def _check_description(
         self, description: ResultDescription, shape: tuple[int, ...], box: JsonObject

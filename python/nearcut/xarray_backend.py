@@ -8,7 +8,7 @@ import xarray as xr
 from xarray.backends import BackendEntrypoint
 from xarray.core import indexing
 
-from nearcut.client import Client, connect
+from nearcut.client import RESULT_AXES, Client, connect
 from nearcut.dataset_reader import DatasetReader
 from nearcut.description import ResultVariable
 from nearcut.lazy_array import NearcutArray
@@ -82,7 +82,10 @@ class NearcutBackend(BackendEntrypoint):
             **decode_options,
         )
         step_counts = tuple(reader.metadata["segment_step_counts"])
-        chunk_sizes = reader.get_block_sizes("segment_shape") | {"time": step_counts}
+        chunk_sizes = {
+            name: step_counts if RESULT_AXES.get(name, name) == "time" else size
+            for name, size in reader.get_block_sizes("segment_shape").items()
+        }
         for variable_name in list(dataset.variables.keys() - dataset.dims):
             decoded = dataset.variables[variable_name]
             encoding = dict(decoded.encoding)

@@ -26,6 +26,11 @@ enum class AxisKind : std::uint8_t {
   bin,
 };
 
+/// The kinds that only filters create, and that a dataset has only if it holds a result.
+inline constexpr std::array kResultAxisKinds = {AxisKind::month,        AxisKind::season,
+                                                AxisKind::calendar_day, AxisKind::point,
+                                                AxisKind::region,       AxisKind::bin};
+
 /// Names the calendar of an axis `calendar_day`, unless that is the standard one.
 inline constexpr const char* kPhaseCalendarAttribute = "source_calendar";
 

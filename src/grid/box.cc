@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <ranges>
 
 #include "base/text.h"
 #include "grid/axis_factory.h"
-#include "grid/axis_kind.h"
 #include "grid/coordinates.h"
 
 namespace nearcut {
@@ -100,6 +100,17 @@ IndexRange find_coordinate_range(const Axis& axis, const Bounds& bounds,
     ++range.end;
   }
   return range;
+}
+
+/// Reversed bounds, as in month [12, 2], would mean a range that wraps.
+Result<IndexRange> find_result_cells(const Axis& axis, const Bounds& bounds) {
+  if (bounds[0] > bounds[1]) {
+    return make_error(ErrorCode::invalid_argument,
+                      "box {} [{}, {}] has its bounds in descending order; a box cannot wrap along "
+                      "this axis, but the filter 'select_steps' takes any months, seasons or days",
+                      axis.name, bounds[0], bounds[1]);
+  }
+  return find_coordinate_range(axis, bounds, get_level_tolerance);
 }
 
 /// Compares the centre of cell `index`, plus 360 * `turn`, with `bound`.
@@ -248,8 +259,15 @@ Result<Selection> select_box(const Grid& grid, const Box& box) {
   NEARCUT_ASSIGN_OR_RETURN(selection.level,
                            select_range(grid, AxisKind::level, box.level, find_levels));
   NEARCUT_ASSIGN_OR_RETURN(selection.lat, select_range(grid, AxisKind::lat, box.lat, find_rows));
-  NEARCUT_ASSIGN_OR_RETURN(const IndexRange lon,
+  NEARCUT_ASSIGN_OR_RETURN(IndexRange lon,
                            select_range(grid, AxisKind::lon, box.lon, find_columns));
+  for (const auto& [kind, bounds] : box.result_axes) {
+    const bool replaces_time = get_grid_axis(kind) == GridAxis::time;
+    const auto find_cells =
+        std::bind_front(find_result_cells, std::cref(*(replaces_time ? grid.time : grid.lon)));
+    IndexRange& range = replaces_time ? selection.time : lon;
+    NEARCUT_ASSIGN_OR_RETURN(range, select_range(grid, kind, std::optional(bounds), find_cells));
+  }
   selection.lon.begin = wrap_index(lon.begin, grid.lon->size());
   selection.lon.end = selection.lon.begin + lon.size();
   selection.grid = {grid.calendar, slice_axis(grid.time, selection.time),

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 
 #include "base/result.h"
+#include "grid/axis_kind.h"
 #include "grid/grid.h"
 #include "grid/region.h"
 
@@ -16,6 +18,8 @@ struct Box {
   std::optional<std::array<double, 2>> level;
   std::optional<std::array<double, 2>> lat;
   std::optional<std::array<double, 2>> lon;
+  /// For the kinds of kResultAxisKinds.
+  std::map<AxisKind, std::array<double, 2>> result_axes;
 };
 
 /// The cells of a dataset inside a box.

@@ -28,6 +28,11 @@ Result<Box> parse_box(const Json& object) {
           .level = read_bounds(reader, "level"),
           .lat = read_bounds(reader, "lat"),
           .lon = read_bounds(reader, "lon")};
+  for (const AxisKind kind : kResultAxisKinds) {
+    if (const auto bounds = read_bounds(reader, get_axis_name(kind))) {
+      box.result_axes[kind] = *bounds;
+    }
+  }
   NEARCUT_RETURN_IF_ERROR(reader.check_members());
   return box;
 }

@@ -89,7 +89,7 @@ def test_access_follows_later_restrictions_of_indirect_inputs(cluster, source):
     ada, ben = create_user(cluster), create_user(cluster)
     first, second = f"{ada.name}.first", f"{ada.name}.second"
     save_result(ada, source, first)
-    save_result(ada, first, second)
+    save_result(ada, first, second, filters=CLIMATOLOGY)
 
     assert f"computed from dataset '{first}'" in get_error(
         ada, "dataset", "grant", second, ben.name

@@ -427,3 +427,18 @@ def test_detached_job_is_listed_and_its_result_is_shown_and_saved(
     wait_until(lambda: path.exists() and path.stat().st_size > 0, "the file is saved")
     xr.testing.assert_equal(xr.load_dataset(path), expected)
     browser.save_screenshot("detached_job")
+
+
+@pytest.mark.parametrize("chain", [[], [{"name": "reduce_space"}]], ids=["maps", "series"])
+def test_saved_climatology_is_selected_by_month(
+    browser, client, gateway, tiled_dataset, dataset_name, chain
+):
+    filters = [*chain, {"name": "reduce_time", "group_by": "month"}]
+    query = client.query({"dataset": tiled_dataset, "variables": ["sst"], "filters": filters})
+    query.save_dataset(dataset_name)
+    browser.open_page(gateway, f"datasets/{dataset_name}")
+
+    browser.fill_field("[name='First month']", 1)
+    run_query(browser)
+
+    browser.find_element(f"{RESULT} .series" if chain else f"{RESULT} [type=range]")

@@ -1,11 +1,15 @@
 """A result has the same axes and values when it is saved, and when its file is ingested."""
 
+import numpy as np
 import pytest
 import xarray as xr
 
+import nearcut
+from harness.gateway import list_gateway_clients
 from harness.testing.detached_jobs import assert_same_result, write_query, write_result
 from harness.testing.ingest import assert_ingest_refused
 from harness.testing.result_kinds import MEAN, POSITIONS, RESULT_KINDS
+from nearcut.xarray_backend import NearcutBackend
 
 
 def write_output(cluster, path, dataset, filters, **members):
@@ -49,6 +53,41 @@ def test_saved_result_gives_the_outputs_of_its_query(
         assert saved.returncode == direct.returncode, saved.stderr
     assert (tmp_path / "1.csv").read_text() == (tmp_path / "0.csv").read_text()
     xr.testing.assert_equal(*(xr.load_dataset(tmp_path / f"{index}.zarr") for index in range(2)))
+
+
+@pytest.mark.parametrize("kind", RESULT_KINDS)
+def test_saved_result_is_read_by_index(cluster, client, tiled_dataset, dataset_name, kind):
+    filters, dimensions = RESULT_KINDS[kind]
+    query = client.query({"dataset": tiled_dataset, "variables": ["sst"], "filters": filters})
+    query.save_dataset(dataset_name)
+    expected = query.to_xarray()
+    urls = {
+        NearcutBackend: f"nearcut://{dataset_name}",
+        "netcdf4": list_gateway_clients(cluster)[0].get_opendap_url(dataset_name),
+    }
+
+    for engine, url in urls.items():
+        options = {"client": client} if engine is NearcutBackend else {}
+        # OPeNDAP has strides only where the filter `stride` has them.
+        for cells in (slice(1, None), slice(None, None, 2 if options else 1)):
+            indexers = dict.fromkeys(dimensions, cells)
+            with xr.open_dataset(url, engine=engine, **options) as dataset:
+                for name, variable in expected.isel(indexers).variables.items():
+                    np.testing.assert_array_equal(dataset.isel(indexers)[name], variable, name)
+
+
+def test_box_selects_along_the_axes_of_a_result(client, tiled_dataset, dataset_name):
+    query = client.dataset(tiled_dataset).select("sst").filter("points", **POSITIONS)
+    query = query.reduce_time("mean", group_by="calendar_day")
+    dataset = query.save_dataset(dataset_name)
+
+    actual = dataset.select(calendar_day=(30, 33), point=1).to_xarray()
+
+    xr.testing.assert_equal(actual, query.to_xarray().sel(calendar_day=slice(30, 33), point=[1]))
+    with pytest.raises(nearcut.InvalidQueryError, match="descending order"):
+        dataset.select(calendar_day=(33, 2)).explain()
+    with pytest.raises(nearcut.InvalidQueryError, match="'month', but the dataset has no such"):
+        dataset.select(month=1).explain()
 
 
 def test_filters_on_a_saved_climatology_equal_those_in_its_chain(

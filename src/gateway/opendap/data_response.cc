@@ -7,6 +7,7 @@
 #include "gateway/opendap/documents.h"
 #include "gateway/opendap/xdr.h"
 #include "gateway/stored_body.h"
+#include "grid/axis_kind.h"
 #include "grid/date_text.h"
 
 namespace nearcut {
@@ -57,11 +58,12 @@ std::string format_hyperslab_query(const Dataset& dataset, const DapArray& array
     }
     for (const std::int64_t index : {slice->first, slice->get_index(slice->count - 1)}) {
       const double value = axis->values[index];
-      query["box"][axis->name].push_back(
-          axis == grid.time ? Json(format_time_bound(grid.calendar, value)) : Json(value));
+      query["box"][axis->name].push_back(has_kind(*axis, AxisKind::time)
+                                             ? Json(format_time_bound(grid.calendar, value))
+                                             : Json(value));
     }
     if (slice->stride > 1) {
-      stride_filter[axis->name] = slice->stride;
+      stride_filter[axis == grid.time ? "time" : axis->name] = slice->stride;
     }
     ++slice;
   }

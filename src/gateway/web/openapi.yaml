@@ -991,6 +991,12 @@ components:
             level: &bounds {type: [array, number], items: *number, minItems: 1, maxItems: 2}
             lat: *bounds
             lon: *bounds
+            month: *bounds
+            season: *bounds
+            calendar_day: *bounds
+            point: *bounds
+            region: *bounds
+            bin: *bounds
         filters:
           type: array
           maxItems: 32

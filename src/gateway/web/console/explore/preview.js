@@ -12,11 +12,12 @@ const MIN_DRAG_PIXELS = 4;
 
 function makePreviewQuery({ name, version, axes }, variableName) {
   const getStep = (axis) => Math.ceil(axis.size / MAX_CELLS_PER_AXIS);
+  const otherAxes = Object.entries(axes).filter(([key]) => key !== "lat" && key !== "lon");
   return {
     dataset: name,
     version,
     variables: [variableName],
-    box: { time: axes.time?.first, level: axes.level?.first },
+    box: Object.fromEntries(otherAxes.map(([axisName, axis]) => [axisName, axis.first])),
     filters: [{ name: "stride", lat: getStep(axes.lat), lon: getStep(axes.lon) }],
   };
 }
@@ -67,6 +68,10 @@ function createBoxRectangles({ xScale, yScale }, box) {
 
 /** `onDrag` receives `lat` and `lon` bounds. Returns the `element` and the function `showBox`. */
 export function createPreview(dataset, variableNames, onDrag, pageSignal) {
+  if (!dataset.axes.lat || !dataset.axes.lon) {
+    const note = createNote("This dataset has no map, because it lacks lat or lon.");
+    return { element: createCard(["Preview"], note), showBox: () => {} };
+  }
   const content = createBlock("stack", createNote("Loading…"));
   const renderContent = createRenderer(content, pageSignal);
   let map;

@@ -7,9 +7,15 @@ import { omitUndefinedValues, readValue } from "./parameter_values.js";
 
 const BOUND_LABELS = {
   time: ["From", "To"],
+  month: ["First month", "Last month"],
+  season: ["First season", "Last season"],
+  calendar_day: ["First day", "Last day"],
   level: ["First level", "Last level"],
   lat: ["South", "North"],
   lon: ["West", "East"],
+  point: ["First point", "Last point"],
+  region: ["First region", "Last region"],
+  bin: ["First bin", "Last bin"],
 };
 const LONGITUDE_TOLERANCE = 1e-4;
 export const AXIS_NAMES = Object.keys(BOUND_LABELS);
