@@ -85,7 +85,8 @@ class DatasetReader:
         query = self._dataset.select(variable.name, **box)
         # `stride` needs both lat and lon, so a query reads all cells of a range along other axes.
         has_map = {"lat", "lon"} <= axes.keys()
-        steps, local_steps = {}, []
+        steps: dict[str, int] = {}
+        local_steps = []
         for name, indices in axes.items():
             grid_name = RESULT_AXES.get(name, name)
             is_remote = has_map or grid_name in ("time", "level")
