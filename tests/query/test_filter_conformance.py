@@ -43,7 +43,7 @@ CASES = {
     "gradient": [make_filter("gradient")],
     "stride": [make_filter("stride", time=7, lat=2, lon=5)],
     "levels": [make_filter("levels", values=[10])],
-    "select_steps": [make_filter("select_steps", indices=[0, 7, 8, 9, 60, 99])],
+    "select_steps": [make_filter("select_steps", indices=[0, 7, 8, 9, 60, 97])],
     "conservative": [make_filter("regrid", resolution=7.2)],
     "bilinear": [make_filter("regrid", resolution=7.2, method="bilinear")],
     "nearest": [make_filter("regrid", resolution=7.2, method="nearest")],
