@@ -111,7 +111,13 @@ class Job:
 
 def _convert_to_progress(status: JsonObject) -> Progress:
     fraction, result_bytes = status["completed_fraction"], status["result_bytes"]
-    return Progress(status["queue_position"], fraction, int(fraction * result_bytes), result_bytes)
+    return Progress(
+        status["queue_position"],
+        fraction,
+        int(fraction * result_bytes),
+        result_bytes,
+        status["waiting_reason"],
+    )
 
 
 def submit_job(connection: Connection, query: JsonObject, **members: Any) -> Job:

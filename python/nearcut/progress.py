@@ -11,6 +11,7 @@ from nearcut.stream import Progress, ProgressCallback
 # None shows a bar only in a terminal or a notebook, and only for a query that takes some time.
 ProgressOption = bool | ProgressCallback | None
 AUTOMATIC_DELAY_SECONDS = 0.5
+MAX_REASON_LENGTH = 100
 BAR_FORMAT = "{percentage:3.0f}%|{bar}| {desc} [{elapsed}<{remaining}]"
 
 
@@ -19,6 +20,8 @@ def is_interactive() -> bool:
 
 
 def describe_progress(progress: Progress) -> str:
+    if progress.waiting_reason:
+        return f"waiting: {progress.waiting_reason[:MAX_REASON_LENGTH]}"
     if progress.queue_position > 0:
         return f"queued at position {progress.queue_position}"
     return (

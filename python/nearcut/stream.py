@@ -30,6 +30,8 @@ class Progress:
     received_bytes: int
     # 0 until the result has been described.
     result_bytes: int
+    # What a detached job waits for.
+    waiting_reason: str | None = None
 
 
 ProgressCallback = Callable[[Progress], None]

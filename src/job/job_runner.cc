@@ -171,6 +171,12 @@ class JobRunner {
   }
 
   Status plan_job() {
+    // Listings and cancellations would look for the record of such a job.
+    if (is_detached_job_id(report_.key.job_id) && !client_.is_detached()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "job_id='{}' has the form that is reserved for detached jobs",
+                        report_.key.job_id);
+    }
     NEARCUT_RETURN_IF_ERROR(reserve_cursor_memory());
     NEARCUT_ASSIGN_OR_RETURN(
         planner_, RequestPlanner::create(services_.plans, client_, std::move(request_.query_text)));
@@ -304,8 +310,7 @@ class JobRunner {
   StopMode select_stop_mode() const {
     // A detached job continues when its input is readable again.
     if (report_.state == JobState::disconnected ||
-        (failure_.error.code == ErrorCode::unreadable_segments &&
-         is_detached_job_id(report_.key.job_id))) {
+        (failure_.error.code == ErrorCode::unreadable_segments && client_.is_detached())) {
       return StopMode::keep_partials;
     }
     // Frames that the socket has accepted may still be lost, here or in a proxy.

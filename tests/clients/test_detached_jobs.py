@@ -92,6 +92,14 @@ def test_repeated_request_creates_one_job_also_after_its_end(cluster, tiled_data
     assert (job["job_id"], job["result"]) == (job_id, {"dataset": dataset_name, "version": 1})
 
 
+def test_attached_query_cannot_take_the_id_of_a_detached_job(cluster, tiled_dataset):
+    body = {"query": {"dataset": tiled_dataset}, "job_id": "d-" + "0" * 20}
+
+    response = list_gateway_clients(cluster)[0].request_json("POST", "/v1/query", body)
+
+    assert "reserved for detached jobs" in response["error"]["message"]
+
+
 @pytest.mark.parametrize(
     ("options", "message"),
     [

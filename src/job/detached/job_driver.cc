@@ -33,6 +33,8 @@ constexpr milliseconds kMinAssemblyPollInterval{10};
 constexpr milliseconds kMaxAssemblyPollInterval{1000};
 /// The commit then copies the shards that a slow replica is still assembling.
 constexpr std::chrono::seconds kMaxReplicaAssemblyDelay{10};
+/// A node whose cache still lacked the attempt would ask etcd.
+constexpr milliseconds kAnnouncementDelay{150};
 constexpr std::chrono::seconds kCheckInterval{1};
 constexpr std::chrono::seconds kCommitRenewalInterval{10};
 constexpr std::size_t kMaxRetainedQueryBytes = 64 * kKibibyte;
@@ -123,7 +125,7 @@ class JobDriver::Try {
     NEARCUT_ASSIGN_OR_RETURN(const bool is_new, open_attempt(plan));
     if (is_new) {
       progress_.segment_states.assign(tiling_.get_tile_count(), SegmentState::missing);
-      announce_attempt();
+      announcement_time_ = Clock::now() + kAnnouncementDelay;
     } else {
       update_progress();
       block_unreadable_segments(plan);
@@ -163,7 +165,7 @@ class JobDriver::Try {
     return request.SerializeAsString();
   }
 
-  /// Makes the storage nodes load the attempt's metadata before the scan occupies its holders.
+  /// Makes the storage nodes load the attempt's metadata before their first frames wait for it.
   void announce_attempt() const {
     for (const NodeId& node_id : list_replica_nodes(*catalog_.get_snapshot()->placement)) {
       context_.node.rpc.call(node_id, {kListCells, format_listing_request()}, kWriteRequestTimeout,
@@ -292,6 +294,10 @@ class JobDriver::Try {
     if (dispatcher_) {
       NEARCUT_RETURN_IF_ERROR(dispatcher_->dispatch_partitions());
     }
+    if (announcement_time_ && Clock::now() >= *announcement_time_) {
+      announcement_time_.reset();
+      announce_attempt();
+    }
     if (!blocked_share_) {
       blocked_share_ = get_share(progress_.count_segments(SegmentState::blocked));
     }
@@ -357,7 +363,7 @@ class JobDriver::Try {
     const std::string& generation = target_->get_extent().generation;
     const CommitRequest request{generation, generate_record_id(), job_.output_name(), user_, {},
                                 end_job};
-    for (Clock::time_point renewal_time = Clock::now() + kMinRetryDelay * 10;;) {
+    for (Clock::time_point renewal_time = Clock::now() + kCheckInterval;;) {
       NEARCUT_ASSIGN_OR_RETURN(
           const CommitProgress progress,
           context_.data.get_ingest_committer().advance_commit(request).map_error(
@@ -393,6 +399,7 @@ class JobDriver::Try {
   const User user_;
   const std::stop_token stop_token_;
   Clock::time_point check_time_;
+  std::optional<Clock::time_point> announcement_time_;
   Tiling tiling_;
   std::optional<ResultTarget> target_;
   StoredProgress progress_;
