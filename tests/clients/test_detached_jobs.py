@@ -12,6 +12,7 @@ import xarray as xr
 import nearcut
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import list_gateway_clients
+from harness.partial_output import get_partial_directory
 from harness.replicas import count_replicas
 from harness.testing.detached_jobs import (
     add_user_view,
@@ -161,6 +162,24 @@ def test_partitions_on_several_gateways_give_the_attached_result(queue_cluster):
     assert sum(f"job_id={job_id} partition=" in log for log in logs) > 1
     assert show_job(queue_cluster, job_id)["statistics"]["read_bytes"] > 0
     wait_until(lambda: not list_cell_logs(queue_cluster), "the logs of cells are deleted")
+
+
+def test_resume_finishes_a_fetch_that_was_killed(user, tmp_path):
+    job_id = submit_job(user.view, LARGE_QUERY)
+    expected = write_result(user.view, "job", "fetch", job_id)
+    path = tmp_path / "result.nc"
+    with (
+        hold_slot(user.gateways[0], "sst"),
+        user.view.spawn("job", "fetch", job_id, "-o", path) as process,
+    ):
+        try:
+            wait_until((get_partial_directory(path) / "staged").exists, "the fetch is accepted")
+        finally:
+            process.kill()
+
+    user.view.run("resume", path)
+
+    assert_same_result(xr.load_dataset(path, decode_cf=False), expected)
 
 
 def test_only_its_user_and_administrators_see_a_job_and_its_result(queue_cluster, user):
