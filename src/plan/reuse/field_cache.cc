@@ -150,10 +150,11 @@ class FieldCache final : public StageCache {
 
   [[nodiscard]] bool reserve_memory(std::size_t byte_count) {
     auto reservation = store->try_reserve_memory(byte_count);
-    if (reservation) {
-      reservations_.push_back(*std::move(reservation));
+    if (!reservation) {
+      return false;
     }
-    return reservation.has_value();
+    reservations_.push_back(*std::move(reservation));
+    return true;
   }
 
   /// Returns false if the cells that the parts lack cost too much, or have no memory.

@@ -65,7 +65,7 @@ Block encode_entry(ArrayCursor state, PartialStore& store) {
     }
     Block slice(slice_bytes);
     state.visit_slice([&](ByteSpan bytes, std::size_t offset) {
-      std::ranges::copy(bytes, slice.data() + offset);
+      std::copy_n(bytes.data(), bytes.size(), slice.data() + offset);
     });
     slice = pack_partial(std::move(slice));
     reservation->shrink_to(get_block_capacity(slice.size()));
@@ -81,7 +81,7 @@ Block encode_entry(ArrayCursor state, PartialStore& store) {
   for (const auto& [slice_reservation, slice] : slices) {
     const SliceSize size = slice.size();
     std::memcpy(end, &size, sizeof(size));
-    end = std::ranges::copy(slice.get_bytes(), end + sizeof(size)).out;
+    end = std::copy_n(slice.data(), slice.size(), end + sizeof(size));
   }
   return entry;
 }
@@ -103,7 +103,7 @@ Status decode_entry(ByteSpan entry, ArrayCursor state) {
       break;
     }
     state.visit_slice([&](MutableByteSpan bytes, std::size_t offset) {
-      std::ranges::copy(slice.subspan(offset, bytes.size()), bytes.begin());
+      std::copy_n(slice.data() + offset, bytes.size(), bytes.data());
     });
     entry = entry.subspan(sizeof(size) + size);
   }
@@ -114,6 +114,12 @@ Status decode_entry(ByteSpan entry, ArrayCursor state) {
                       entry.size());
   }
   return {};
+}
+
+void write_region(const Region& region, NormalForm& form) {
+  const auto& [time, level_index, lat, lon] = region;
+  form.add_values("region", time.begin, time.end, level_index, lat.begin, lat.end, lon.begin,
+                  lon.end);
 }
 
 class PartialCache final : public StageCache {
@@ -157,7 +163,10 @@ class PartialCache final : public StageCache {
         time_reduction_->write_step_form(region.time, groups_.begin, form);
       }
     } else {
-      form.add_values("task", task.segment_id, task.task_index);
+      write_region(output_region_, form);
+      for (const Region& region : input_regions_) {
+        write_region(region, form);
+      }
     }
     key_.group = compute_form_digest(form);
   }
