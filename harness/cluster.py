@@ -21,6 +21,9 @@ NEARCUT_BINARY = Path(
     os.environ.get("NEARCUT_BINARY", REPOSITORY_DIRECTORY / "build/release/bin/nearcut")
 ).resolve()
 IS_SANITIZER_BUILD = "NEARCUT_SANITIZER" in os.environ
+# A repeated query of a test or a benchmark must scan again, however its nodes are started. Release
+# 0.2.0 ignores the variable.
+os.environ.setdefault("NEARCUT_DEFAULT_CACHE", "false")
 
 JsonObject = dict[str, Any]
 T = TypeVar("T")
@@ -73,13 +76,7 @@ class Cluster:
     ) -> None:
         self.directory = directory
         self.config_path = directory / "cluster.json"
-        self.environment = {
-            # A repeated query of a test or a benchmark must scan again. 0.2.0 ignores the variable.
-            "NEARCUT_DEFAULT_CACHE": "false",
-            **os.environ,
-            **environment,
-            "NEARCUT_CONFIG": str(self.config_path),
-        }
+        self.environment = {**os.environ, **environment, "NEARCUT_CONFIG": str(self.config_path)}
         self.command_prefix: list[str] = []
         self.binary = NEARCUT_BINARY
         self._up_arguments = up_arguments

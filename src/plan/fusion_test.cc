@@ -6,6 +6,7 @@
 #include "base/simd_test_support.h"
 #include "grid/axis_factory.h"
 #include "plan/shared_work.h"
+#include "plan/tiling.h"
 #include "scan/read_service.h"
 #include "scan/segment_reader.h"
 #include "scan/shared_scan.h"
@@ -316,6 +317,19 @@ TEST_F(FusionTest, AMemberBorrowsFromALaterOneIfTheFirstHasTooFewLayers) {
 
   EXPECT_EQ(run_scan({upper, both, plan_mean("quality_level >= 2", 6)}).shared.read_bytes,
             run_scan({upper, both}).shared.read_bytes);
+}
+
+TEST_F(FusionTest, SpatialReducerThatIsNotTheMergeStageKeepsItsOrderOfSums) {
+  load_dataset({1, 60, 240});
+  QueryPlan plan = *plan_chain("quality_level >= 2", R"({"name": "regrid", "resolution": 2},
+      {"name": "reduce_space", "weights": "equal", "statistics": ["mean", "std"]})");
+  ASSERT_FALSE(plan.fused_stages.empty());
+  set_merge_stage(plan, std::nullopt);
+  ShardEnvironment fused = make_environment(/*is_fused=*/true);
+  ShardEnvironment general = make_environment(/*is_fused=*/false);
+
+  EXPECT_TRUE(run_task(plan, make_work(plan, 0), fused).first ==
+              run_task(plan, make_work(plan, 0), general).first);
 }
 
 }  // namespace

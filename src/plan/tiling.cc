@@ -654,6 +654,10 @@ void set_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_ind
       stage.plan = create_tile_leaf_plan(stage.plan, std::move(lat_edges), std::move(lon_edges));
     }
   }
+  const auto stages = std::span(plan.stages).last(plan.fused_stages.size());
+  for (std::size_t index = 0; index < stages.size(); ++index) {
+    plan.fused_stages[index].plan = stages[index].plan;
+  }
 }
 
 void choose_tiling(QueryPlan& plan) {
