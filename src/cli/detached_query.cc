@@ -1,10 +1,10 @@
 #include "cli/detached_query.h"
 
-#include <charconv>
 #include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "cli/download_runner.h"
+#include "cli/duration_option.h"
 #include "cli/job_wait.h"
 #include "cli/query_arguments.h"
 #include "client/job/detached_job.h"
@@ -12,20 +12,6 @@
 
 namespace nearcut {
 namespace {
-
-Result<std::int64_t> parse_lifetime_seconds(const std::string& text) {
-  static const std::map<std::string_view, std::int64_t> kUnitSeconds = {
-      {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
-  std::int32_t count = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
-  const auto unit = kUnitSeconds.find(end);
-  if (error != std::errc() || count < 1 || unit == kUnitSeconds.end()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "--expires is '{}'; expected a positive integer and s, m, h or d, as in 30d",
-                      text);
-  }
-  return count * unit->second;
-}
 
 Result<Json> build_job_request(const Arguments& arguments) {
   for (const char* name : {"--output", "--compress", "--missing-value", "--stats"}) {
@@ -46,8 +32,9 @@ Result<Json> build_job_request(const Arguments& arguments) {
     request["save_as"] = *name;
     request["replace"] = arguments.has_value("--replace");
   }
-  if (const auto lifetime = arguments.find_text("--expires")) {
-    NEARCUT_ASSIGN_OR_RETURN(request["lifetime_seconds"], parse_lifetime_seconds(*lifetime));
+  if (arguments.has_value("--expires")) {
+    NEARCUT_ASSIGN_OR_RETURN(request["lifetime_seconds"],
+                             parse_duration_seconds(arguments, "--expires"));
   }
   return request;
 }

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "catalog/records/replica_counts.h"
+#include "cli/duration_option.h"
 #include "cli/output.h"
 #include "cli/progress_line.h"
 #include "client/catalog_write.h"
@@ -16,12 +17,14 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval{500};
 
 void print_replication(const Json& replication) {
-  Table rows{{"ID", "STATE", "GROUPS", "INCOMPLETE", "OUTGOING", "MISSING FILES"}};
+  Table rows{
+      {"ID", "STATE", "GROUPS", "INCOMPLETE", "OUTGOING", "MISSING FILES", "MAINTENANCE UNTIL"}};
   for (const Json& node : replication.at("nodes")) {
     rows.push_back({node.at("id"), node.at("state"), format_json(node.at("group_count")),
                     format_json(node.at("incomplete_group_count")),
                     format_json(node.at("outgoing_group_count")),
-                    format_json(node.at("missing_file_count"))});
+                    format_json(node.at("missing_file_count")),
+                    node.value("maintenance_end_time", "")});
   }
   print_table(rows);
   fmt::print("\n{}\n", format_replication_summary(replication));
@@ -63,6 +66,25 @@ Status drain_node(const Arguments& arguments) {
                                      nullptr));
   return arguments.has_value("--wait") && !is_cancel ? wait_until_drained(connection, node_id)
                                                      : Status{};
+}
+
+Status set_maintenance(const Arguments& arguments) {
+  const bool is_cancel = arguments.has_value("--cancel");
+  if (is_cancel == arguments.has_value("--for")) {
+    return make_error(ErrorCode::invalid_argument, "give either --for or --cancel");
+  }
+  Json body;
+  if (!is_cancel) {
+    NEARCUT_ASSIGN_OR_RETURN(body["duration_seconds"], parse_duration_seconds(arguments, "--for"));
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(
+      const Json replication,
+      write_json(connection, Role::admin, is_cancel ? "DELETE" : "PUT",
+                 "/v1/replication/maintenance/" + encode_url_component(arguments.get_text("NAME")),
+                 body));
+  print_replication(replication);
+  return {};
 }
 
 Status remove_node(const Arguments& arguments) {
@@ -200,6 +222,14 @@ std::vector<Command> make_replication_commands() {
                           {"--wait", "Return when the node is no longer needed", ValueType::flag},
                           {"--cancel", "Give the node replicas again", ValueType::flag}},
            .run = drain_node},
+          {.name = "maintenance",
+           .summary = "Let a storage node or a rack stop for some time without a repair",
+           .examples = {"nearcut cluster maintenance rack-3 --for 1h"},
+           .parameters = {{.name = "NAME", .help = "A node's id, or a rack", .is_required = true},
+                          {"--for", "How long from now, such as 30m or 1h; at most 7d",
+                           ValueType::text, "DURATION"},
+                          {"--cancel", "End the maintenance now", ValueType::flag}},
+           .run = set_maintenance},
           {.name = "remove",
            .summary = "Remove a stopped node that holds no replicas from the cluster",
            .examples = {"nearcut cluster remove storage-3"},

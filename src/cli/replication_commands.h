@@ -8,7 +8,7 @@
 
 namespace nearcut {
 
-/// Returns `nearcut cluster replication`, `drain` and `remove`.
+/// Returns `nearcut cluster replication`, `drain`, `maintenance` and `remove`.
 [[nodiscard]] std::vector<Command> make_replication_commands();
 
 /// Summarizes the body of GET /v1/replication in one line.

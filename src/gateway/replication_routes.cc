@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "catalog/records/dataset_changes.h"
 #include "catalog/records/dataset_validation.h"
+#include "catalog/records/maintenance.h"
 #include "catalog/records/pool_health.h"
 #include "catalog/records/replica_counts.h"
 #include "catalog/replication/catalog_lease.h"
@@ -42,7 +43,8 @@ std::string_view get_node_state(const PlacementMap& map, const Member& member,
 }
 
 Json describe_nodes(const PlacementMap& map, const std::vector<Member>& members,
-                    const ReplicaReports& reports, std::map<NodeId, NodeGroupCounts>& counts) {
+                    const ReplicaReports& reports, const MaintenanceTimes& maintenance_times,
+                    std::map<NodeId, NodeGroupCounts>& counts) {
   Json nodes = Json::array();
   for (const Member& member : members) {
     if (member.role != NodeRole::storage) {
@@ -56,6 +58,10 @@ Json describe_nodes(const PlacementMap& map, const std::vector<Member>& members,
                      {"outgoing_group_count", counts[member.id].outgoing},
                      {"missing_file_count",
                       report == reports.end() ? 0 : report->second.missing_file_count()}});
+    if (const auto entry = maintenance_times.find(member.id); entry != maintenance_times.end()) {
+      nodes.back()["maintenance_end_time"] =
+          format_time_value(Calendar::standard, static_cast<double>(entry->second));
+    }
   }
   return nodes;
 }
@@ -113,11 +119,13 @@ Result<Json> describe_replication(const ReplicationDependencies& node) {
       {"moving_group_count", moving_count},
       {"open_ingest_count", snapshot->ingests.size()},
       {"pools", std::move(pools)},
-      {"nodes", describe_nodes(map, *node.membership.get_members(), reports, counts)}};
+      {"nodes",
+       describe_nodes(map, *node.membership.get_members(), reports,
+                      read_maintenance_times(node.cache.get_state(), get_record_time()), counts)}};
 }
 
 Status show_replication(const ReplicationDependencies& node, HttpExchange& exchange) {
-  constexpr std::size_t kTextBytesPerNode = 200;
+  constexpr std::size_t kTextBytesPerNode = 250;
   constexpr std::size_t kPoolTextBytes = 2 * kKibibyte;
   NEARCUT_RETURN_IF_ERROR(exchange.reserve_json_memory(
       kPoolTextBytes + kTextBytesPerNode * node.membership.get_members()->size()));
@@ -196,6 +204,36 @@ Status start_draining(const ReplicationDependencies& node, HttpExchange& exchang
 
 Status stop_draining(const ReplicationDependencies& node, HttpExchange& exchange) {
   return set_draining(node, exchange, /*is_draining=*/false);
+}
+
+Status set_maintenance(const ReplicationDependencies& node, HttpExchange& exchange,
+                       std::int64_t duration_seconds) {
+  const std::string& name = exchange.get_path_parameter("node");
+  const std::string operation = fmt::format("maintenance for {} s", duration_seconds);
+  NEARCUT_RETURN_IF_ERROR(write_node(node, exchange, operation, [&](const DataSnapshot&) {
+    const std::int64_t now = get_record_time();
+    return build_maintenance_transaction(node.cache.get_state(), *node.membership.get_members(),
+                                         name, now + duration_seconds, now);
+  }));
+  log_info("user '{}' set {} on '{}'", exchange.get_user().name, operation, name);
+  return show_replication(node, exchange);
+}
+
+Status start_maintenance(const ReplicationDependencies& node, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kKibibyte));
+  JsonObjectReader reader(body, "the request");
+  const auto duration_seconds = reader.get_required<std::int64_t>("duration_seconds");
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  if (duration_seconds < 1 || duration_seconds > kMaxMaintenanceDuration.count()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "duration_seconds={} is outside the range 1 to {} (7 days)", duration_seconds,
+                      kMaxMaintenanceDuration.count());
+  }
+  return set_maintenance(node, exchange, duration_seconds);
+}
+
+Status stop_maintenance(const ReplicationDependencies& node, HttpExchange& exchange) {
+  return set_maintenance(node, exchange, /*duration_seconds=*/0);
 }
 
 Status remove_node(const ReplicationDependencies& node, HttpExchange& exchange) {
@@ -293,6 +331,10 @@ void add_replication_routes(HttpServer& server, const ReplicationDependencies& n
                    std::bind_front(start_draining, node));
   server.add_route("DELETE", "/v1/replication/draining/{node}", Role::admin,
                    std::bind_front(stop_draining, node));
+  server.add_route("PUT", "/v1/replication/maintenance/{node}", Role::admin,
+                   std::bind_front(start_maintenance, node));
+  server.add_route("DELETE", "/v1/replication/maintenance/{node}", Role::admin,
+                   std::bind_front(stop_maintenance, node));
   server.add_route("PUT", "/v1/datasets/{dataset}/replicas", Role::ingest,
                    std::bind_front(change_replica_count, node));
   server.add_route("DELETE", "/v1/cluster/nodes/{node}", Role::admin,

@@ -6,6 +6,7 @@
 #include "catalog/records/dataset_changes.h"
 #include "catalog/records/dataset_versions.h"
 #include "catalog/records/detached_jobs.h"
+#include "catalog/records/maintenance.h"
 #include "catalog/records/record_removal.h"
 #include "catalog/records/replica_counts.h"
 #include "catalog/records/saved_datasets.h"
@@ -350,6 +351,10 @@ CatalogController::Transitions CatalogController::observe_liveness(const DataSna
         !(member.is_live && is_excluded_by_commit(snapshot, member.id, begin_time))) {
       (member.is_live ? transitions.returned_nodes : transitions.lost_nodes).insert(member.id);
     }
+  }
+  for (const auto& [id, end_time] :
+       read_maintenance_times(node_.cache.get_state(), get_record_time())) {
+    transitions.lost_nodes.erase(id);
   }
   // A slow or paused etcd also ends the leases of nodes that work.
   std::vector<NodeId> suspected_ids;

@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/thread.h"
+#include "catalog/records/maintenance.h"
 #include "catalog/records/placement_transactions.h"
 #include "catalog/records/registration.h"
 #include "grid/time_segments.h"
+#include "replica/data_messages.h"
 #include "replica/extent_visitor.h"
 
 namespace nearcut {
@@ -31,6 +34,18 @@ constexpr int kMaxCollectionIntervalCount = 4;
 bool has_draining_holder(const PlacementMap& map, std::size_t group_index) {
   return std::ranges::any_of(map.groups[group_index].former_replicas,
                              [&](const NodeId& id) { return map.draining_nodes.contains(id); });
+}
+
+/// Returns the status that the caller of several streams must act on.
+Status combine_statuses(Status first, Status second) {
+  const auto get_priority = [](const Status& status) {
+    if (status) {
+      return 0;
+    }
+    const ErrorCode code = status.error().code;
+    return code == ErrorCode::resource_exhausted ? 3 : (code == ErrorCode::cancelled ? 2 : 1);
+  };
+  return get_priority(second) > get_priority(first) ? second : first;
 }
 
 }  // namespace
@@ -198,13 +213,14 @@ Status ReplicaMaintainer::run_check(const std::stop_token& stop_token) {
     return {};
   }
   is_checking_ = false;
-  if (std::exchange(has_lost_shards_, false)) {
+  if (has_lost_shards_.exchange(false)) {
     node_.on_file_loss();
   }
   return status;
 }
 
 Status ReplicaMaintainer::check_time_slice(Clock::time_point start_time) {
+  const std::lock_guard lock(stream_mutex_);
   if (!time_slice_.end_time) {
     time_slice_.end_time =
         start_time +
@@ -258,7 +274,20 @@ bool ReplicaMaintainer::is_check_due(const DataSnapshot& snapshot) {
     retry_time_ = {};
   }
   return snapshot.placement->epoch != check_.map->epoch || is_full_check_needed(snapshot) ||
-         (!check_.missing_counts.empty() && Clock::now() >= retry_time_);
+         (check_.missing_counts.size() > deferred_groups_.size() && Clock::now() >= retry_time_) ||
+         find_deferred_groups(*check_.map, check_.missing_counts) != deferred_groups_;
+}
+
+std::set<std::size_t> ReplicaMaintainer::find_deferred_groups(
+    const PlacementMap& map, const MissingCounts& group_indices) const {
+  const MaintenanceTimes times = read_maintenance_times(node_.cache.get_state(), get_record_time());
+  std::set<std::size_t> deferred_groups;
+  for (const auto& [index, count] : group_indices) {
+    if (is_copy_deferred(map, index, node_.config.id, times)) {
+      deferred_groups.insert(index);
+    }
+  }
+  return deferred_groups;
 }
 
 Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
@@ -287,6 +316,7 @@ Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
       check.missing_counts[index] = 0;
     }
   }
+  deferred_groups_ = find_deferred_groups(map, check.missing_counts);
   is_returning_ = map.list_node_groups(node_.config.id).empty();
   const Status status =
       check.missing_counts.empty()
@@ -332,48 +362,106 @@ void ReplicaMaintainer::record_check(ReplicaCheck check, const Status& status) {
   } else if (check.missing_counts.empty() || are_missing_files_lost) {
     caught_up_file_epoch_ = check.file_epoch;
   }
+  for (const std::size_t index : deferred_groups_) {
+    check.missing_counts.try_emplace(index, 0);
+  }
   const std::lock_guard lock(mutex_);
   check_ = std::move(check);
   report_task_.request_run();
+}
+
+std::size_t ReplicaMaintainer::get_max_stream_count() const {
+  // A stream reads and writes in turn, so two keep a disk busy. Ingests keep half of the memory.
+  const std::size_t disk_count = disks_.list_healthy_disks().size();
+  return disk_count <= 1 ? 1
+                         : std::min(2 * disk_count, node_.copying.memory.get_limit_bytes() /
+                                                        (4 * kShardPieceBytes));
+}
+
+ReplicaMaintainer::StreamOutcome ReplicaMaintainer::copy_stream(const DataSnapshot& snapshot,
+                                                                const CopyStream& stream,
+                                                                MissingCounts& missing_counts,
+                                                                const std::stop_token& stop_token) {
+  const PlacementMap& map = *snapshot.placement;
+  ShardCopier copier(
+      node_.copying, snapshot.placement, node_.meter, stop_token,
+      [&](std::size_t group_index, const ShardKey&) { ++missing_counts.at(group_index); });
+  copier.set_fallback_sources(list_live_storage_nodes(node_.membership));
+  copier.set_progress_handler(std::bind_front(&ReplicaMaintainer::check_time_slice, this));
+  StreamOutcome outcome;
+  for (const auto& entry : stream) {
+    // Unlike a version that cannot be loaded, an error of the copier ends the stream.
+    Status copier_status;
+    const auto copy_extent = [&](const Dataset& dataset, const TimeExtent& extent) {
+      for (auto index = entry.second.begin(); copier_status && index != entry.second.end();
+           ++index) {
+        copier_status = check_shards(map, *index, dataset, extent, copier, stop_token);
+      }
+      return copier_status;
+    };
+    outcome.copy_status = combine_statuses(visit_extents(node_.load_version, snapshot, copy_extent),
+                                           outcome.copy_status);
+    // Also after an error, so that the next check does not copy the same shards again.
+    outcome.commit_status = copier.commit_copies();
+    if (!copier_status || !outcome.commit_status) {
+      break;
+    }
+  }
+  outcome.commit_status = outcome.commit_status.and_then([&] { return copier.check_running(); });
+  outcome.has_unreachable_source =
+      std::ranges::any_of(copier.get_unreachable_nodes(),
+                          [&](const NodeId& id) { return !map.excluded_nodes.contains(id); });
+  return outcome;
 }
 
 Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
                                              MissingCounts& missing_counts,
                                              const std::stop_token& stop_token) {
   copy_missing_blobs(snapshot, missing_counts);
-  ShardCopier copier(
-      node_.copying, snapshot.placement, node_.meter, stop_token,
-      [&](std::size_t group_index, const ShardKey&) { ++missing_counts.at(group_index); });
-  copier.set_fallback_sources(list_live_storage_nodes(node_.membership));
-  copier.set_progress_handler(std::bind_front(&ReplicaMaintainer::check_time_slice, this));
-  const auto copy_extent = [&](const Dataset& dataset, const TimeExtent& extent) -> Status {
-    for (const auto& [group_index, missing_count] : missing_counts) {
-      NEARCUT_RETURN_IF_ERROR(
-          check_shards(*snapshot.placement, group_index, dataset, extent, copier, stop_token));
+  std::vector<std::size_t> group_indices;
+  for (const auto& [index, count] : missing_counts) {
+    if (!deferred_groups_.contains(index)) {
+      group_indices.push_back(index);
     }
-    return {};
+  }
+  const std::vector<CopyStream> streams = plan_copy_streams(
+      *snapshot.placement, node_.config.id, std::move(group_indices), get_max_stream_count());
+  std::vector<StreamOutcome> outcomes(streams.size());
+  std::atomic<std::size_t> next_index = 0;
+  const auto copy_streams = [&] {
+    for (std::size_t index = next_index++; index < streams.size(); index = next_index++) {
+      outcomes[index] = copy_stream(snapshot, streams[index], missing_counts, stop_token);
+    }
   };
-  Status copy_status = visit_extents(node_.load_version, snapshot, copy_extent);
-  // Also after an error, so that the next check does not copy the same shards again.
-  const Status commit_status = copier.commit_copies();
-  has_unreachable_source_ = std::ranges::any_of(
-      copier.get_unreachable_nodes(),
-      [&](const NodeId& id) { return !snapshot.placement->excluded_nodes.contains(id); });
-  NEARCUT_RETURN_IF_ERROR(commit_status);
-  NEARCUT_RETURN_IF_ERROR(copier.check_running());
+  std::vector<std::optional<std::jthread>> threads;
+  while (threads.size() + 1 < streams.size()) {
+    threads.push_back(try_start_thread(copy_streams));
+  }
+  copy_streams();
+  threads.clear();
+  StreamOutcome total;
+  for (const StreamOutcome& outcome : outcomes) {
+    total = {combine_statuses(total.commit_status, outcome.commit_status),
+             combine_statuses(total.copy_status, outcome.copy_status),
+             total.has_unreachable_source || outcome.has_unreachable_source};
+  }
+  has_unreachable_source_ = total.has_unreachable_source;
+  NEARCUT_RETURN_IF_ERROR(total.commit_status);
   NEARCUT_RETURN_IF_ERROR(write_zarr_metadata(snapshot));
-  return copy_status;
+  return total.copy_status;
 }
 
 Status ReplicaMaintainer::check_shards(const PlacementMap& map, std::size_t group_index,
                                        const Dataset& dataset, const TimeExtent& extent,
                                        ShardCopier& copier, const std::stop_token& stop_token) {
   NEARCUT_RETURN_IF_ERROR(copier.check_running());
+  std::unique_lock lock(stream_mutex_);
   std::int64_t* const verified_count =
       has_draining_holder(map, group_index)
           ? &verified_counts_[{group_index, map.groups[group_index].epoch, extent.generation,
                                get_stored_time(extent).begin}]
           : nullptr;
+  lock.unlock();
   std::int64_t shard_count = 0;
   const auto check_shard = [&](const ShardDescriptor& shard) -> Status {
     ++shard_count;
@@ -382,7 +470,9 @@ Status ReplicaMaintainer::check_shards(const PlacementMap& map, std::size_t grou
       if (!map.groups[group_index].is_new_holder(node_.config.id)) {
         refill_file_epoch_ = get_file_epoch();
       }
-      has_lost_shards_ |= check_.confirms_group(map, group_index) && !disks_.has_failed_disk();
+      if (check_.confirms_group(map, group_index) && !disks_.has_failed_disk()) {
+        has_lost_shards_ = true;
+      }
       NEARCUT_RETURN_IF_ERROR(copier.add_shard(group_index, shard));
     } else if (needs_verification) {
       NEARCUT_RETURN_IF_ERROR(copier.check_running());

@@ -7,11 +7,13 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 
 #include "base/periodic_task.h"
 #include "replica/blob_service.h"
+#include "replica/copy_streams.h"
 #include "replica/full_node_marker.h"
 #include "replica/garbage_collector.h"
 #include "replica/mount_records.h"
@@ -95,6 +97,13 @@ class ReplicaMaintainer {
     bool is_expired = false;
   };
 
+  struct StreamOutcome {
+    /// An error if the copies are not durable, or the map or the disks have changed.
+    Status commit_status;
+    Status copy_status;
+    bool has_unreachable_source = false;
+  };
+
   /// See ReplicaCheck::file_epoch.
   [[nodiscard]] std::uint64_t get_file_epoch() const;
   /// Returns an error if the healthy disks cannot hold the node's groups.
@@ -116,7 +125,15 @@ class ReplicaMaintainer {
   [[nodiscard]] Status check_time_slice(Clock::time_point start_time);
   [[nodiscard]] Status check_groups(const std::stop_token& stop_token);
   void record_check(ReplicaCheck check, const Status& status);
-  /// Copies the files of the groups in `missing_counts`.
+  /// Returns those of `group_indices` whose shards wait for the end of a node's maintenance.
+  [[nodiscard]] std::set<std::size_t> find_deferred_groups(
+      const PlacementMap& map, const MissingCounts& group_indices) const;
+  [[nodiscard]] std::size_t get_max_stream_count() const;
+  /// Runs on a thread of its own, and changes only the counts of the groups in `stream`.
+  [[nodiscard]] StreamOutcome copy_stream(const DataSnapshot& snapshot, const CopyStream& stream,
+                                          MissingCounts& missing_counts,
+                                          const std::stop_token& stop_token);
+  /// Copies the files of the groups in `missing_counts`, except for deferred shards.
   [[nodiscard]] Status copy_missing_files(const DataSnapshot& snapshot,
                                           MissingCounts& missing_counts,
                                           const std::stop_token& stop_token);
@@ -164,13 +181,17 @@ class ReplicaMaintainer {
   Clock::time_point collection_time_;
   /// Set by a check that found no group assigned to this node, until a collection with groups.
   bool is_returning_ = false;
+  /// The streams of a check share `time_slice_` and the keys of `verified_counts_`.
+  std::mutex stream_mutex_;
   TimeSlice time_slice_;
+  /// The groups that the last check has skipped, and that count as incomplete.
+  std::set<std::size_t> deferred_groups_;
   /// The ingest attempts that were open during the last check of a new file epoch.
   std::vector<std::string> inherited_attempts_;
   std::shared_ptr<const std::vector<Member>> members_;
   std::optional<Clock::time_point> disk_failure_time_;
   bool has_unreachable_source_ = false;
-  bool has_lost_shards_ = false;
+  std::atomic<bool> has_lost_shards_ = false;
   /// How many shards check_shards() has passed, so that a repeated check does not read them again.
   /// The key is a group's index and epoch, and an extent's generation and first stored step.
   std::map<std::tuple<std::size_t, std::int64_t, std::string, std::int64_t>, std::int64_t>

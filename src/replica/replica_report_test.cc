@@ -16,7 +16,12 @@ ReplicaCheck make_check() {
 }
 
 TEST(ReplicaReportTest, OnlyAChangeOfTheOwnGroupsNeedsANewReport) {
-  PlacementMap map{.epoch = 2, .groups = {{{"a", "b"}, {}, 1}, {{"b", "c"}, {"b", "d"}, 2}}};
+  PlacementMap map{.epoch = 2,
+                   .groups = {{.replicas = {"a", "b"}, .epoch = 1},
+                              {.replicas = {"b", "c"},
+                               .former_replicas = {"b", "d"},
+                               .complete_count = 2,
+                               .epoch = 2}}};
   ReplicaReport published;
   published.set_placement_epoch(1);
   published.set_group_count(2);

@@ -374,7 +374,10 @@ Disk& SegmentStore::get_disk(const ShardKey& key, std::size_t probe_index) const
                                                 compute_crc32c(as_byte_span(key.dataset_uuid)));
   // The multiplication removes the linear structure of the CRC's low bits.
   const std::uint64_t hash = checksum * 0x9e3779b97f4a7c15 >> 32;
-  return *disks_.get_disks()[(hash + probe_index) % get_disk_count()];
+  const std::size_t count = get_disk_count();
+  // The second probe is any other disk, so that all of them share the files of a failed one.
+  const std::size_t offset = probe_index == 0 ? 0 : 1 + (hash / count + probe_index) % (count - 1);
+  return *disks_.get_disks()[(hash + offset) % count];
 }
 
 Result<Disk*> SegmentStore::choose_disk(const ShardKey& key, std::size_t first_probe_index) const {

@@ -191,6 +191,8 @@ def call_cluster_operations(call_operation, cluster):
     call_operation("getReplication")
     for operation_id in ("startDraining", "stopDraining"):
         call_operation(operation_id, node=cluster.get_nodes("storage")[0]["id"])
+    call_operation("startMaintenance", {"duration_seconds": 60}, node="storage-0")
+    call_operation("stopMaintenance", node="storage-0")
     compute_node = cluster.get_nodes("compute")[1]
     cluster.kill_node(compute_node)
     assert not call_operation("getCluster")["is_healthy"]

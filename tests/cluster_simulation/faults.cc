@@ -203,11 +203,24 @@ void drain_random_node(const FaultContext& context) {
   drain_node(context, draw_element(context.cluster.storage_nodes)->name);
 }
 
+/// The node may return before or after the end of its maintenance.
+void stop_for_maintenance(const FaultContext& context) {
+  Machine& machine = *draw_element(context.cluster.storage_nodes);
+  count_event("fault: maintenance", machine.name);
+  std::ignore = write_json(context.cluster.connect_client(), Role::admin, "PUT",
+                           "/v1/replication/maintenance/" + machine.name,
+                           {{"duration_seconds", draw_choice({2, 10, 3600})}});
+  machine.stop_service(5s);
+  context.wait_during_fault();
+  machine.start_service();
+}
+
 constexpr FaultKind kFaultKinds[] = {
-    {3, stop_service},      {2, cut_power},          {3, pause_service},      {1, isolate_machine},
-    {5, partition_network}, {1, remove_etcd_quorum}, {1, revoke_etcd_leases}, {5, fail_disk},
-    {2, empty_disk},        {1, revert_disk},        {1, corrupt_files},      {1, add_storage_node},
-    {2, drain_random_node}, {1, roll_back_etcd}};
+    {3, stop_service},       {2, cut_power},         {3, pause_service},
+    {1, isolate_machine},    {5, partition_network}, {1, remove_etcd_quorum},
+    {1, revoke_etcd_leases}, {5, fail_disk},         {2, empty_disk},
+    {1, revert_disk},        {1, corrupt_files},     {1, add_storage_node},
+    {2, drain_random_node},  {1, roll_back_etcd},    {2, stop_for_maintenance}};
 
 bool is_write_request(std::string_view request) {
   return std::ranges::any_of(std::array{"PUT /", "PATCH /", "DELETE /", "POST /v1/datasets",

@@ -47,7 +47,7 @@ def test_seeds_exercise_the_operations_and_faults(reports):
 
     assert {f"{name}: ok" for name in operations} <= event_counts.keys()
     assert {f"fault: {name}" for name in faults} <= event_counts.keys()
-    assert {"set replicas: ok", "second removal"} <= event_counts.keys()
+    assert {"set replicas: ok", "second removal", "fault: maintenance"} <= event_counts.keys()
     assert {"queued query", "resumed query", "catalog restore"} <= event_counts.keys()
     assert {"partitioned query", "reconnected partitioned query"} <= event_counts.keys()
 

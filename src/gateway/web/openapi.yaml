@@ -817,6 +817,30 @@ paths:
       x-role: admin
       parameters: [*write_token]
       responses: *replication_responses
+  /v1/replication/maintenance/{node}:
+    parameters: [{name: node, in: path, required: true, description: A storage node's id or a rack, schema: {type: string}}]
+    put:
+      operationId: startMaintenance
+      tags: [Cluster]
+      summary: Defer the repair of a storage node or a rack while it is stopped
+      x-role: admin
+      parameters: [*write_token]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [duration_seconds]
+              properties: {duration_seconds: {type: integer, minimum: 1, maximum: 604800}}
+      responses: *replication_responses
+    delete:
+      operationId: stopMaintenance
+      tags: [Cluster]
+      summary: End the maintenance of a storage node or a rack
+      x-role: admin
+      parameters: [*write_token]
+      responses: *replication_responses
   /v1/node:
     get:
       operationId: getNode
@@ -1455,6 +1479,7 @@ components:
               group_count: *count
               incomplete_group_count: *count
               outgoing_group_count: *count
+              maintenance_end_time: *text
               missing_file_count: *count
     RouteList:
       type: object
