@@ -96,6 +96,9 @@ class HttpExchange {
   /// Returns false once the client has disconnected or the server is stopping. Never blocks.
   [[nodiscard]] virtual bool is_client_connected() const = 0;
 
+  /// Returns random hexadecimal digits, the same for all requests of one connection.
+  [[nodiscard]] virtual const std::string& get_connection_id() const = 0;
+
   /// Returns true if the client runs on the server's host.
   [[nodiscard]] virtual bool is_client_local() const = 0;
 

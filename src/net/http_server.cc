@@ -242,8 +242,8 @@ void PooledHttpServer::serve_client(Client& client) {
     }
     return user;
   };
-  while (true) {
-    const Result<int> awaited_events = session.read_request_header();
+  for (bool is_ready = true;; is_ready = false) {
+    const Result<int> awaited_events = session.read_request_header(is_ready);
     if (awaited_events && *awaited_events != 0) {
       const std::lock_guard lock(mutex_);
       watch_client(client, *awaited_events, /*is_new=*/false);

@@ -58,12 +58,16 @@ Status check_memory_limit(std::string_view subject, std::size_t required_bytes,
 
 }  // namespace
 
-Result<int> HttpSession::read_request_header() {
+Result<int> HttpSession::read_request_header(bool is_ready) {
   exchange_ = {.stall_timeout = options_.stall_timeout};
   while (true) {
     NEARCUT_ASSIGN_OR_RETURN(const bool is_complete, parse_request_header());
     if (is_complete) {
       return 0;
+    }
+    // A TLS session may hold input that the kernel no longer reports.
+    if (!is_ready && socket_.get_tls_session() == nullptr) {
+      return POLLIN;
     }
     std::array<std::byte, kReadBufferBytes> buffer;
     const Result<Transfer> transfer = socket_.read_some(buffer);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "memory/memory_budget.h"
 #include "net/http_exchange.h"
 #include "net/http_server.h"
@@ -24,8 +25,9 @@ class HttpSession final : public HttpExchange {
       : socket_(socket), options_(options), spools_(spools) {}
 
   /// Starts the next exchange and returns 0 if its header has arrived, and else the poll(2) events
-  /// to wait for. Never blocks. Returns ErrorCode::cancelled if the connection has ended.
-  [[nodiscard]] Result<int> read_request_header();
+  /// to wait for. Never blocks. Returns ErrorCode::cancelled if the connection has ended. Unless
+  /// the socket `is_ready`, it saves the system call that would most likely find no input.
+  [[nodiscard]] Result<int> read_request_header(bool is_ready);
 
   /// Completes the response according to the handler's `status`. Returns whether the connection
   /// can carry another request.
@@ -68,6 +70,7 @@ class HttpSession final : public HttpExchange {
     exchange_.should_spool = std::move(should_spool);
   }
   bool is_client_connected() const override;
+  const std::string& get_connection_id() const override { return connection_id_; }
   bool is_client_local() const override { return socket_.is_peer_local(); }
   std::chrono::milliseconds get_idle_time() const override;
 
@@ -134,6 +137,7 @@ class HttpSession final : public HttpExchange {
   Socket& socket_;
   const HttpServerOptions& options_;
   SpoolStore& spools_;
+  const std::string connection_id_ = generate_random_hex(/*byte_count=*/8);
   /// Received bytes that are not consumed yet.
   std::string input_;
   bool has_write_failed_ = false;

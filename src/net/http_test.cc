@@ -418,6 +418,27 @@ TEST_F(HttpTest, ConnectionWithoutACompleteHeaderHasNoThread) {
   EXPECT_TRUE(sockets[0].wait_for_events(POLLIN, 60s));
 }
 
+TEST_F(HttpTest, ConnectionKeepsItsIdWhenAnotherThreadServesIt) {
+  const auto fetch_id = [this](const HttpClient& client, std::string_view body) {
+    return client
+        .send_request({.method = "POST",
+                       .url = server_->get_url() + "/test",
+                       .token = "valid",
+                       .body = as_byte_span(body)})
+        .value()
+        .body;
+  };
+  start_server([&](HttpExchange& exchange) {
+    const bool is_outer = !exchange.read_text(1).value().empty();
+    return exchange.send_response("text/plain",
+                                  is_outer ? fetch_id(client_, "") : exchange.get_connection_id());
+  });
+  const std::string id = fetch_id(client_, "");
+
+  EXPECT_EQ(fetch_id(HttpClient(), "1"), id);
+  EXPECT_NE(fetch_id(HttpClient(), ""), id);
+}
+
 TEST_F(HttpTest, ClosesAConnectionWhoseHeaderStaysIncomplete) {
   start_server(echo_body, {.idle_timeout = 10ms});
 

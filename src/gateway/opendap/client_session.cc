@@ -4,7 +4,6 @@
 #include <charconv>
 #include <vector>
 
-#include "base/hash.h"
 #include "net/http.h"
 
 namespace nearcut {
@@ -43,12 +42,6 @@ Cookie read_cookie(const HttpExchange& exchange, std::string_view resource) {
   return {fields[1], fields[2], fields[3], version};
 }
 
-/// Each connection has its own thread.
-const std::string& get_connection_id() {
-  thread_local const std::string connection_id = generate_random_hex(/*byte_count=*/8);
-  return connection_id;
-}
-
 /// A proxy may send the requests of one client over any of its connections.
 bool is_forwarded(const HttpExchange& exchange) {
   return exchange.find_header("via") || exchange.find_header("forwarded") ||
@@ -73,7 +66,7 @@ Result<DapSession> DapSession::begin_request(HttpExchange& exchange, std::string
     exchange.set_header("Set-Cookie", fmt::format("{}none; Path=/", kCookiePrefix));
     // A truncated .das delivers its cookie, but ends its connection.
     const bool has_reconnected =
-        !cookie.connection_id.empty() && cookie.connection_id != get_connection_id();
+        !cookie.connection_id.empty() && cookie.connection_id != exchange.get_connection_id();
     if (cookie.stage == kStructureStage || has_reconnected) {
       return make_error(ErrorCode::unavailable,
                         "the request for the attributes (.das) failed; open the dataset again");
@@ -81,13 +74,13 @@ Result<DapSession> DapSession::begin_request(HttpExchange& exchange, std::string
     is_pinned = cookie.stage == kAttributeStage;
     if (!is_pinned) {
       session.next_stage_ = kStructureStage;
-      session.connection_id_ = get_connection_id();
+      session.connection_id_ = exchange.get_connection_id();
     }
   } else if (is_libnetcdf_request(exchange) && suffix == ".das") {
     // Otherwise the first .dds had the cookie of an unfinished opening, and so its version.
     is_pinned = cookie.stage == kStructureStage;
     session.next_stage_ = is_pinned ? kAttributeStage : kStructureStage;
-    if (cookie.connection_id == get_connection_id() && !is_forwarded(exchange)) {
+    if (cookie.connection_id == exchange.get_connection_id() && !is_forwarded(exchange)) {
       session.connection_id_ = cookie.connection_id;
     }
   }
