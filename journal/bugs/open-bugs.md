@@ -23,7 +23,7 @@ trigger, which passed. [H13](h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O1, O2, VB4, O6, U16, S2, S5, U1, U6, VW2, TH2, TP9, H8 and H13 have an expected failure
+C8, C14, O1, O2, VB4, O6, U16, S2, U1, U6, VW2, TH2, TP9, H8 and H13 have an expected failure
 beside their other tests.
 So have VZ6 and VZ7. So have the remainders of LQ3, TM8, TM9 and VB3. Those of TO2, TM1, VC3 and VC4 have none. TO2 and VC4 need a race, and an attempt
 at TM1 with a disk that failed from the start did not reproduce it. The original case of TO3 was not confirmed as fixed.

@@ -12,8 +12,10 @@ shares would leave slots idle, and a slot for every user would keep scans from g
 tasks older than 2 s hold, `MemoryPreemption` evicts the youngest task of the user with the most, who cannot take that
 memory back for 10 s.
 
-**Cost and limits.** A preempted task starts again. A user's oldest task is never preempted, or two users might never
-finish one. So where one slow task leaves no room for another, as on nodes of 128 MiB, others still wait for its end.
+A user's only task was at first never preempted, or two users might never finish one. It now yields once it has run for 5 s and for
+twice the time that its job has lost on that node, and not to a job that has lost more. A job thus loses less than 1.5 times its longest task.
 
-**Test.** `tests/test_fairness.py::test_slow_filter_shares_processors` and `test_slow_filter_shares_work_memory`, whose case
-`128MiB` is an expected failure.
+**Cost and limits.** A preempted task starts again. Where one slow task leaves no room for another, as on nodes of 128 MiB, each
+preemption triples the wait for the next, until the slow job's tasks no longer yield.
+
+**Test.** `tests/test_fairness.py::test_slow_filter_shares_processors` and `test_slow_filter_shares_work_memory`.

@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import os
 import threading
 import time
 
@@ -12,7 +11,6 @@ import pytest
 from harness.cluster import wait_until
 from harness.gateway import add_user, list_gateway_clients
 from harness.registered_filters import register_filter
-from harness.testing.marks import expect_bug
 from harness.testing.small_clusters import (
     POINT_QUERY,
     assert_within_timeout,
@@ -106,20 +104,7 @@ def test_slow_filter_shares_processors(
         assert run_query(bob, other_query, 20).is_complete
 
 
-@pytest.mark.parametrize(
-    "memory",
-    [
-        "256MiB",
-        pytest.param(
-            "128MiB",
-            marks=expect_bug(
-                "S5: a single task that fills the work pool is never preempted",
-                "run_query(bob, query, 40)",
-                run=os.environ.get("NEARCUT_RUN_KNOWN_BUGS") == "1",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("memory", ["256MiB", "128MiB"])
 def test_slow_filter_shares_work_memory(tmp_path, memory):
     """The work pools hold fewer of the slow tasks than the nodes have slots."""
     filters = [

@@ -7,6 +7,8 @@ namespace {
 
 /// Work that ends sooner than this frees its memory without a loss.
 constexpr Time kMinVictimAge = std::chrono::seconds(2);
+/// The same for a user's only work, whose preemption leaves that user without progress.
+constexpr Time kMinOnlyVictimAge = std::chrono::seconds(5);
 /// Outlasts the gaps between the tasks of the user who received the memory.
 constexpr Time kUserLimitDuration = std::chrono::seconds(10);
 
@@ -66,14 +68,24 @@ WorkerExecution* MemoryPreemption::select_victim(const WorkerExecution& blocked,
     return nullptr;
   }
   const auto& running = largest_user->running_executions;
-  WorkerExecution* youngest = std::ranges::find_if_not(running.rbegin(), running.rend(),
-                                                       is_cancelled, &RunningExecution::execution)
-                                  ->execution;
+  const auto [youngest, start_time] = *std::ranges::find_if_not(
+      running.rbegin(), running.rend(), is_cancelled, &RunningExecution::execution);
   const std::size_t remaining_bytes = largest_user_bytes - youngest->get_required_bytes();
+  if (remaining_bytes == 0 && blocked_user_bytes == 0) {
+    const Time age = context_.now - start_time;
+    Time& preempted_time = youngest->get_job().preempted_time;
+    // A blocked job that has lost as much is not the shorter one.
+    if (age < std::max({kMinOnlyVictimAge, 2 * preempted_time, blocked.get_job().preempted_time}) ||
+        blocked.get_required_bytes() > available_bytes + largest_user_bytes) {
+      return nullptr;
+    }
+    preempted_time += age;
+    return youngest;
+  }
   // A user who already has work does not end up with more than the victim's, who could reverse
   // that.
-  if (remaining_bytes <=
-      (blocked_user_bytes == 0 ? 0 : blocked_user_bytes + blocked.get_required_bytes())) {
+  if (blocked_user_bytes > 0 &&
+      remaining_bytes <= blocked_user_bytes + blocked.get_required_bytes()) {
     return nullptr;
   }
   largest_user->limit_bytes = remaining_bytes;

@@ -8,8 +8,9 @@
 
 namespace nearcut::schedule {
 
-/// Keeps one user's long-running work from holding a node's whole work pool. A user's oldest work
-/// is never preempted, so every user advances.
+/// Keeps one user's long-running work from holding a node's whole work pool. A user's only work
+/// yields too, but only once it is twice as old as the time that its job has lost in this way, so
+/// every user advances.
 class MemoryPreemption {
  public:
   explicit MemoryPreemption(const SchedulerContext& context) : context_(context) {}

@@ -93,6 +93,8 @@ struct WorkerJob {
   std::size_t producer_count = 0;
   /// Result frames that wait for credit.
   std::size_t backlog_bytes = 0;
+  /// The run time of the executions that were preempted as their user's only one.
+  Time preempted_time{};
 
   // The state of the WorkQueue and its ScanQueue.
   std::deque<WorkerExecution*> queued_executions;
