@@ -40,7 +40,7 @@ USER_COUNT = 1000
 LOCAL_ROWS = ("knee", "points", "downloads")
 DAY_COUNT = 366
 CLUSTER_CORE_COUNT, CLIENT_CORE_COUNT = 7, 2
-FIRST_RATE, RATE_FACTOR, STEP_SECONDS = 600, 1.15, 3
+RATE_FACTOR, STEP_SECONDS = 1.15, 3
 MAX_NORMAL_P99_SECONDS = 0.1
 OVERLOAD_FACTOR, OVERLOAD_SECONDS = 2.5, 6
 # The load before and after the overload, as a fraction of the knee.
@@ -67,11 +67,11 @@ def compute_recovery_seconds(answers: Answers, end_time: float) -> float:
     return max(late_windows, default=0)
 
 
-def measure_knee(cluster: Cluster, load: OpenLoopLoad) -> JsonObject:
+def measure_knee(cluster: Cluster, load: OpenLoopLoad, rate: float) -> JsonObject:
     """The knee is the highest rate with a normal p99. The search ends at two abnormal steps."""
-    load.send_queries([(FIRST_RATE / 2, STEP_SECONDS)])
-    rate, abnormal_count = float(FIRST_RATE), 0
-    knee_rate, peak_goodput, cpu_ms = rate / RATE_FACTOR, 0.0, np.nan
+    load.send_queries([(rate / 2, STEP_SECONDS)])
+    abnormal_count = 0
+    knee_rate, peak_goodput, cpu_ms = 0.0, 0.0, 0.0
     while abnormal_count < 2:
         cpu_seconds = cluster.get_cpu_seconds()
         answers = load.send_queries([(rate, STEP_SECONDS)])
@@ -84,6 +84,8 @@ def measure_knee(cluster: Cluster, load: OpenLoopLoad) -> JsonObject:
             knee_rate, abnormal_count = rate, 0
             cpu_ms = 1e3 * cpu_seconds / answers.arrivals.size
         rate *= RATE_FACTOR
+    if not knee_rate:
+        raise SystemExit("the knee is below --first-rate")
 
     normal_phase = (NORMAL_FACTOR * knee_rate, NORMAL_SECONDS)
     overload_phase = (OVERLOAD_FACTOR * knee_rate, OVERLOAD_SECONDS)
@@ -169,7 +171,7 @@ def measure_local_rows(rows: list[str], arguments: argparse.Namespace) -> JsonOb
         os.sched_setaffinity(0, client_cores)
         cluster.wait_until_healthy()
         if "knee" in rows:
-            figures |= measure_knee(cluster, load)
+            figures |= measure_knee(cluster, load, arguments.first_rate)
             root = connect_user(load_config(cluster.config_path))
             figures["verified_query_count"] = load.verify_answers(root, VERIFIED_QUERY_COUNT)
         if "points" in rows:
@@ -187,6 +189,7 @@ def main() -> None:
     all_rows = [*LOCAL_ROWS, "busy-disks"]
     parser.add_argument("--rows", nargs="+", choices=all_rows, default=all_rows)
     parser.add_argument("--regions", type=int, default=200, help="of the queries of `knee`")
+    parser.add_argument("--first-rate", type=float, default=600, help="of the search for the knee")
     parser.add_argument("--memory", default="512MiB", help="of the 7 nodes")
     parser.add_argument("--local-directory", type=Path, help="keeps the 7 nodes' data and users")
     arguments = parser.parse_args()

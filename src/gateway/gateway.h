@@ -11,7 +11,7 @@ struct Gateway : JobServices {
   using JobServices::JobServices;
 
   ClientLinkService client_links{context};
-  /// The queries that run_query() has refused before planning.
+  /// The queries that were refused before planning.
   std::atomic<std::uint64_t> overload_refusal_count = 0;
 };
 
@@ -33,9 +33,11 @@ class HttpJobClient final : public JobClient {
   HttpExchange& exchange_;
 };
 
-/// Calls run_job() for the sender of `exchange`. While the queue of small queries is full, it
-/// refuses a new query of any class instead, because planning it would take processor time from
-/// that queue.
+/// Returns a refusal for a new query of any class while the queue of small queries is full, because
+/// planning it would take processor time from that queue.
+[[nodiscard]] std::optional<QueryFailure> check_overload(const Gateway& gateway, const User& user);
+
+/// Calls run_job() for the sender of `exchange`, unless check_overload() refuses the query.
 [[nodiscard]] QueryOutcome run_query(Gateway& gateway, HttpExchange& exchange, QueryRequest request,
                                      ResultSink& sink);
 

@@ -19,6 +19,8 @@ namespace {
 
 /// Leaves room for a cursor.
 constexpr std::size_t kMaxRequestBytes = kMaxQueryBytes + kMebibyte;
+/// Such a request can be parsed within its connection's memory.
+constexpr std::size_t kMaxScannedRequestBytes = kKibibyte;
 /// Small queries wait for slow clients only while at most this fraction of their slots is in use.
 constexpr std::int64_t kClientBoundSlotDivisor = 4;
 
@@ -106,14 +108,27 @@ Status check_url_parameters(std::string_view query_string) {
   return {};
 }
 
-Result<QueryRequest> read_query_request(HttpExchange& exchange) {
+/// `body` is set if it has been read.
+Result<QueryRequest> read_query_request(HttpExchange& exchange,
+                                        const std::optional<std::string>& body = std::nullopt) {
   NEARCUT_RETURN_IF_ERROR(check_url_parameters(exchange.get_query_string()));
-  return exchange.read_json(kMaxRequestBytes).and_then(convert_query_request);
+  return body ? parse_query_request(*body)
+              : exchange.read_json(kMaxRequestBytes).and_then(convert_query_request);
 }
 
 Status serve_query(Gateway& gateway, const std::shared_ptr<FileResponder>& files,
                    HttpExchange& exchange) {
-  NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, read_query_request(exchange));
+  std::optional<std::string> body;
+  if (const auto refusal = check_overload(gateway, exchange.get_user());
+      refusal && exchange.get_content_length() <= kMaxScannedRequestBytes) {
+    NEARCUT_ASSIGN_OR_RETURN(body, exchange.read_text(kMaxScannedRequestBytes));
+    // Every cursor has this key, so most refusals need no parsing.
+    if (body->find("computation_id") == std::string::npos) {
+      ++gateway.overload_refusal_count;
+      return send_failure(exchange, *refusal);
+    }
+  }
+  NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, read_query_request(exchange, body));
   exchange.set_stall_timeout(gateway.context.config.client_stall_timeout);
   if (const auto format_name = exchange.find_query_parameter("format")) {
     return files->serve_query(std::move(request), *format_name, exchange);

@@ -22,6 +22,26 @@ Status RequestRateLimiter::admit_request(const std::string& user_name,
   return {};
 }
 
+struct TokenAuthenticator::ParsedUser {
+  std::string key;
+  std::string value;
+  UserRecord record;
+};
+
+Result<std::shared_ptr<const TokenAuthenticator::ParsedUser>> TokenAuthenticator::parse_user(
+    const KeyValue& entry) {
+  auto& cached = parsed_users_[std::hash<std::string>()(entry.key) % parsed_users_.size()];
+  if (const std::scoped_lock lock(mutex_);
+      cached && cached->key == entry.key && cached->value == entry.value) {
+    return cached;
+  }
+  NEARCUT_ASSIGN_OR_RETURN(UserRecord record, parse_user_record(entry));
+  auto parsed =
+      std::make_shared<const ParsedUser>(ParsedUser{entry.key, entry.value, std::move(record)});
+  const std::scoped_lock lock(mutex_);
+  return cached = parsed;
+}
+
 Result<User> TokenAuthenticator::authenticate_token(std::string_view token) {
   // Earlier releases configured the hash of an empty root.token, which is also that of no token.
   if (token.empty()) {
@@ -35,7 +55,8 @@ Result<User> TokenAuthenticator::authenticate_token(std::string_view token) {
   NEARCUT_RETURN_IF_ERROR(lease_.confirm_catalog());
   UserRecord record;
   if (const auto entry = catalog_.find_entry(get_user_key(token.substr(0, token.rfind('.'))))) {
-    NEARCUT_ASSIGN_OR_RETURN(record, parse_user_record(*entry));
+    NEARCUT_ASSIGN_OR_RETURN(const auto parsed, parse_user(*entry));
+    record = parsed->record;
   }
   if (record.token_sha256 != token_sha256) {
     return make_error(ErrorCode::unauthenticated, "the token is wrong or has been revoked");

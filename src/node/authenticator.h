@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <string_view>
@@ -37,10 +39,17 @@ class TokenAuthenticator {
   [[nodiscard]] Result<User> authenticate_token(std::string_view token);
 
  private:
+  struct ParsedUser;
+
+  [[nodiscard]] Result<std::shared_ptr<const ParsedUser>> parse_user(const KeyValue& entry);
+
   const NodeConfig& config_;
   const CatalogCache& catalog_;
   CatalogLease& lease_;
   RequestRateLimiter rate_limiter_;
+  std::mutex mutex_;
+  /// Indexed by the hash of the key.
+  std::array<std::shared_ptr<const ParsedUser>, 1024> parsed_users_;
 };
 
 }  // namespace nearcut
