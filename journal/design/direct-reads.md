@@ -77,6 +77,20 @@ profiles of those show 92 and 99% of waiting for the disk.
 limit on requests binds first, at 1.17 times that on bytes. The rest is probably the uneven end of so short a query. Loading the whole huge page in which an upper layer
 starts would save up to one request per shard, but would read up to 1 MiB of the lower layer; it was not built.
 
+### Fewer requests for headers
+
+A shard that is still open now needs no request for its header, and a scan reads a file of up to 1 MB with its header. These are two runs each of the real data at
+a ratio of 50, with 30 MiB/s and 40 requests per second, on a loaded machine. The limit is 2.05 s for 129 MB.
+
+| Build and state | Requests | Seconds | Over the limit |
+|---|---|---|---|
+| Before (six runs) | 186 to 187 | 2.36 to 2.49 | 1.15 to 1.21 |
+| After a restart of the nodes | 183, 181 | 2.37, 2.37 | **1.15, 1.16** |
+| Shards that the node has opened before | 153, 165 | 2.21, 2.28 | 1.08, 1.11 |
+
+The time is that of the requests, so a first scan stays at the target's edge: 60 headers and about 120 requests for frames, where 1.15 allows 188 without any tail.
+Requests for pages of 4 KiB end at 1 MB, so fewer would need an upper layer that starts at a multiple of 2 MiB. Scans now leave headers [in the page cache](small-reads.md).
+
 ## Not measured
 
 One-core machines, real hard disks, and a host whose memory is too fragmented for huge pages. If a run at full size still shows requests under 1 MB on generated data, or

@@ -85,7 +85,7 @@ rate shortens that stall. Its gain was not measured alone, and no constant was t
 
 A scan touches the pages at chunk boundaries twice, which activates them. Each disk therefore remembers up to 64 MiB
 that small queries read repeatedly, and reads it again after every 128 MiB of loads. With 600 MiB per node, 20
-repeated small queries read 33.9 of their 36 MB again after a whole scan, and 5.4 MB with this.
+repeated small queries read 33.9 of their 36 MB again after a whole scan, and 5.4 MB with this. [Scans now evict their own pages](small-reads.md) instead.
 
 ## Known gaps
 

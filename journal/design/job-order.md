@@ -61,3 +61,26 @@ requests; one run each on a loaded machine, with equal checksums in all versions
 The median's limit is the time to read just the chunks of the 21 shortest jobs, with all disks evenly loaded. It is already 28 to 33%.
 A scan also reads the rest of its run for the longer jobs that share it, which raised that limit from 32% to 43% on 100 nodes. Splitting scans
 at the short job's box would avoid this, at the price of a second pass over those runs, with seeks.
+
+## Ranking by the remaining input
+
+A model of the benchmark's boxes, with even disks and whole runs, ends the median job at 30 to 38% in order of size, but at 20 to 32% if the job that lacks
+the least goes first (five seeds). Shared scans finish much of a job in passing. Coordinators therefore send their progress with their commands.
+
+A trace of the shortest job then showed nodes that never prefetched: two waiting scans stopped the prefetches, so the next scans waited too. Up to five
+scans shared a disk, and each took 2 s instead of 0.4. One prefetch is now always allowed.
+
+| Simulated, 100 nodes, means of seeds 1 to 4 | Median over the run | Over the limit | Worst job over equal shares |
+|---|---|---|---|
+| Before | 0.491 | 1.060 | 0.48 |
+| Remaining input | 0.472 | 1.064 | 0.62 |
+| That with four times the queue; and without the limits on a user's lead and on skipped scans | 0.472; 0.481 | 1.063; 1.064 | 0.63 |
+| Remaining input, and one prefetch | **0.462** | 1.066 | 0.65 |
+| 400 nodes, the unused seeds 5 and 6: before | 0.436, 0.458 | 1.04, 1.04 | 0.50, 0.46 |
+| After | **0.460, 0.353** | 1.04, 1.04 | 0.68, 0.60 |
+
+**The target is still missed, and one seed of two got worse.** On 200 nodes, every job ended 5 to 7 s of 56 after the disks could have read the runs of
+all jobs that had ended by then. That matches the uneven placement of their runs: 47 per node vary by about 7, the fullest node has 19 more, and each takes
+0.36 s. Scans move only once the other replica has nothing left of the job. Choosing the replica by its backlog when a task is dispatched is the next step.
+
+With four real nodes (`./run bench busy-disks`), the batch takes 1.25 to 1.28 times its limit, and its median job ends at 78 to 89%. Such a cluster keeps the old order.

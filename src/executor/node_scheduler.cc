@@ -39,6 +39,7 @@ bool has_scheduler_thread(const NodeContext& context) {
 
 NodeScheduler::NodeScheduler(NodeContext& context, DataService& data, PlanService& plans)
     : context_(context),
+      data_(data),
       plans_(plans),
       peer_statuses_(data.get_peer_statuses()),
       scheduler_(context.loop, make_scheduler_options(context), *this,
@@ -179,7 +180,9 @@ std::size_t NodeScheduler::get_disk_waiter_count() {
 }
 
 bool NodeScheduler::has_stalled_disk() {
-  return context_.self.role == NodeRole::storage && context_.disks.has_stalled_reads();
+  // Either way, the other replicas should run this node's tasks.
+  return context_.self.role == NodeRole::storage &&
+         (context_.disks.has_stalled_reads() || data_.is_refilling());
 }
 
 std::optional<LinkSample> NodeScheduler::sample_link() {

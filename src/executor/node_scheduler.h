@@ -78,6 +78,7 @@ class NodeScheduler final : private SchedulerHost {
   void finish_job(CoordinatorId coordinator_id, JobOutcome outcome) override;
 
   NodeContext& context_;
+  const DataService& data_;
   PlanService& plans_;
   PeerStatusTable& peer_statuses_;
   SchedulerLoop scheduler_;

@@ -1,7 +1,9 @@
-"""Neither a scan nor a move of replicas makes nodes wait for their disks needlessly."""
+"""Neither a scan nor a copy of replicas makes nodes wait for their disks needlessly."""
 
+import contextlib
 import os
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -9,7 +11,9 @@ import pytest
 from harness.cluster import NEARCUT_BINARY, start_cluster, wait_until
 from harness.reference import assert_bit_identical
 from harness.replicas import get_replication, list_shards
+from harness.testing.catalog_faults import read_metric, spawn_node
 
+GENERATE = ("generate", "sst", "--days", 256, "--resolution=0.5", "--segment-shape=16,180,360")
 MEAN_QUERY = {
     "dataset": "sst",
     "variables": ["sst"],
@@ -42,9 +46,7 @@ def test_the_code_of_a_node_is_locked_in_memory(cluster):
 
 def test_a_scan_during_a_move_reads_no_shard_remotely():
     with start_cluster(2, 1, settings={"repair_bytes_per_second": 16 * 1024}) as cluster:
-        cluster.run(
-            "generate", "sst", "--days", 256, "--resolution=0.5", "--segment-shape=16,180,360"
-        )
+        cluster.run(*GENERATE)
         expected = cluster.query(MEAN_QUERY)
         shard_count = len(list_shards(cluster.get_nodes("storage")[0]))
         cluster.run("cluster", "up", "--dir", cluster.directory, "--storage", 4)
@@ -61,3 +63,32 @@ def test_a_scan_during_a_move_reads_no_shard_remotely():
         assert sum(len(list_shards(node)) for node in new_nodes) < shard_count / 2
         assert statistics["network_bytes"] < 0.05 * statistics["read_bytes"]
         assert not any("repairing" in Path(node["log_path"]).read_text() for node in new_nodes)
+
+
+def test_a_node_that_refills_its_disk_gets_no_tasks():
+    with contextlib.ExitStack() as cleanup:
+        settings = {"repair_bytes_per_second": 16 * 1024}
+        cluster = cleanup.enter_context(start_cluster(2, 1, settings=settings))
+        cluster.run(*GENERATE)
+        expected = cluster.query(MEAN_QUERY)
+        intact, emptied = cluster.get_nodes("storage")
+        cluster.kill_node(emptied)
+        shutil.rmtree(emptied["data_dir"])
+        spawn_node(cluster, emptied, cleanup)
+
+        def list_working_nodes():
+            result, statistics = cluster.query_with_statistics(MEAN_QUERY)
+            assert_bit_identical(result, expected)
+            return [copy["node"] for copy in statistics["copies"] if copy["task_count"] > 0]
+
+        def is_copying():
+            with contextlib.suppress(OSError):
+                return read_metric(cluster, emptied, "nearcut_repair_bytes_total") > 0
+
+        wait_until(is_copying, "the node copies shards")
+
+        # A gateway learns of the refill from the node's first report.
+        wait_until(
+            lambda: all(list_working_nodes() == [intact["id"]] for _ in range(3)),
+            "only the intact replica runs tasks",
+        )
