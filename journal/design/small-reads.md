@@ -63,4 +63,5 @@ dependent reads take under 40 ms at a limit on bytes, and under 120 ms at a limi
 
 - Nothing loads the newest days in advance. After a restart of the host, their first readers wait for the disk like cold maps.
 - The first megabyte of a file, where it is read with its header, and the writes of an ingest are left to the kernel's eviction.
+- The row `newest_with_faults` has run only on an overloaded machine: no query failed, but its latencies say nothing.
 - No real hard disk was measured.

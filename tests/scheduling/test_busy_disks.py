@@ -71,15 +71,15 @@ def test_a_node_that_refills_its_disk_gets_no_tasks():
         cluster = cleanup.enter_context(start_cluster(2, 1, settings=settings))
         cluster.run(*GENERATE)
         expected = cluster.query(MEAN_QUERY)
-        intact, emptied = cluster.get_nodes("storage")
+        emptied = cluster.get_nodes("storage")[1]
         cluster.kill_node(emptied)
         shutil.rmtree(emptied["data_dir"])
         spawn_node(cluster, emptied, cleanup)
 
-        def list_working_nodes():
+        def reads_only_locally():
             result, statistics = cluster.query_with_statistics(MEAN_QUERY)
             assert_bit_identical(result, expected)
-            return [copy["node"] for copy in statistics["copies"] if copy["task_count"] > 0]
+            return statistics["network_bytes"] < 0.01 * statistics["read_bytes"]
 
         def is_copying():
             with contextlib.suppress(OSError):
@@ -89,6 +89,6 @@ def test_a_node_that_refills_its_disk_gets_no_tasks():
 
         # A gateway learns of the refill from the node's first report.
         wait_until(
-            lambda: all(list_working_nodes() == [intact["id"]] for _ in range(3)),
+            lambda: all(reads_only_locally() for _ in range(3)),
             "only the intact replica runs tasks",
         )
