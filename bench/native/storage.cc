@@ -184,21 +184,20 @@ class StorageBenchmark {
             std::chrono::duration<double>(now - std::exchange(start_time, now)).count();
       };
       const ShardMetadata& metadata = file->get_metadata();
-      const auto read_frame = [&](std::int64_t index, std::byte* destination) -> Result<ByteSpan> {
-        const MutableByteSpan stored(destination, metadata.frames[index].stored_bytes);
-        NEARCUT_RETURN_IF_ERROR(file->read_at(metadata.frames[index].offset, stored));
-        end_stage(0);
-        Result<ByteSpan> frame = verify_frame(metadata, index, stored);
+      ShardInput input = file->get_input();
+      input.read_at = [&](std::uint64_t offset, MutableByteSpan stored) {
         end_stage(1);
-        return frame;
+        Status status = file->read_at(offset, stored);
+        end_stage(0);
+        return status;
       };
       for (std::int64_t index = 0; index < metadata.grid.get_chunk_count(); ++index) {
         if (metadata.is_constant(index)) {
           continue;
         }
         NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame,
-                                 join_chunk_frames(metadata, index, {0, metadata.panel_count},
-                                                   Layer::lower, buffer.data(), read_frame));
+                                 read_chunk_frames(input, metadata, index, buffer.data()));
+        end_stage(1);
         NEARCUT_ASSIGN_OR_RETURN(
             const ChunkValues values,
             decode_chunk(frame, get_element_bytes(shard.type), planes.get_bytes()));

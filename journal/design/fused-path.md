@@ -1,5 +1,7 @@
 # The fused path, and one arithmetic for the regrid
 
+[integer-blocks.md](integer-blocks.md) has since added integer sums, and removed the copies of frames.
+
 ## Problem
 
 A profile of monthly means showed no part above 23%: the codec, bitmaps, regrid and bookkeeping each passed over every cell. A

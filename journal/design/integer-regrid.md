@@ -1,6 +1,7 @@
 # Integer sums along longitude
 
 [fused-path.md](fused-path.md) has since removed this arithmetic, because it made the bits of a cell depend on the box.
+[integer-blocks.md](integer-blocks.md) describes its successor.
 
 ## Problem
 
