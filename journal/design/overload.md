@@ -62,7 +62,7 @@ a query that does not costs about 0.7 ms more on the busy machine. `--regions` l
 ## What stands in the way
 
 - **Goodput.** 7,000 refusals per second cost about 15% of the completed queries, or 0.17 ms each: a wake-up, four system calls, and the parsing
-  of the user's record and the body. The two parsers and one call were removed afterwards. The wake-up remains; one thread that refuses a batch of
+  of the user's record and the body. The two parsers and one call were removed afterwards, and that was not timed. The wake-up remains; one thread that refuses a batch of
   ready connections would save it.
 - **The knee.** The profile is flat: the kernel has 40%, half of it for about 18 wake-ups per query, and `malloc` 11%. Tasks take a quarter, and the
   JSON of the description and the statistics a tenth.

@@ -8,7 +8,7 @@ from harness.gateway import add_user, list_gateway_clients
 QUERY = {"dataset": "sst", "variables": ["sst"]}
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def cluster():
     with start_cluster(2, 1) as cluster:
         yield cluster
