@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::int64_t kMaxDayCount = 800;
 constexpr std::string_view kMask = R"({"name": "mask", "keep": "quality_level >= 4"})";
+constexpr std::string_view kWeightedMean = R"({"name": "reduce_time", "weights": "duration"})";
 constexpr std::string_view kRegrid = R"({"name": "regrid", "resolution": 24})";
 
 /// A synthetic dataset at 3 degrees from 2020-01-01 on, which changes like a stored one.
@@ -145,7 +146,10 @@ class RandomSession {
   }
 
   std::shared_ptr<const QueryPlan> draw_query() {
-    if (const std::size_t part = draw_integer(0, kPartCount + 1); part < kPartCount) {
+    if (std::exchange(is_duration_due_, false)) {
+      dataset_.set_duration(draw_integer(26, 34), static_cast<int>(draw_integer(12, 23)));
+      catalog_ = dataset_.commit_version();
+    } else if (const std::size_t part = draw_integer(0, kPartCount + 1); part < kPartCount) {
       draw_part(part);
     } else {
       change_dataset();
@@ -175,7 +179,7 @@ class RandomSession {
                              R"({"name": "regrid", "resolution": 24, "method": "bilinear"})", ""});
     } else if (part == 3) {
       reducer_ = draw_choice(
-          {"", R"({"name": "reduce_time"})", R"({"name": "reduce_time", "weights": "duration"})",
+          {"", R"({"name": "reduce_time"})", kWeightedMean,
            R"({"name": "reduce_time", "weights": "duration", "resample": "month"})",
            R"({"name": "reduce_time", "resample": "month", "statistics": ["std", "trend"]})",
            R"({"name": "reduce_time", "group_by": "calendar_day"})",
@@ -215,7 +219,9 @@ class RandomSession {
         dataset_.shift_packing(day);
         break;
       default:
-        dataset_.set_duration(day, static_cast<int>(draw_integer(12, 23)));
+        // Only weights depend on a duration, so a weighted query precedes the change.
+        reducer_ = kWeightedMean;
+        is_duration_due_ = true;
     }
     catalog_ = dataset_.commit_version();
   }
@@ -228,6 +234,7 @@ class RandomSession {
   std::string_view mask_;
   std::string_view regrid_;
   std::string_view reducer_;
+  bool is_duration_due_ = false;
 };
 
 class RandomSessionTest : public testing::TestWithParam<std::uint32_t> {};
