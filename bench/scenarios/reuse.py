@@ -81,6 +81,7 @@ def list_cases(day_count: int, resolution: float) -> dict[str, Case]:
     return {
         "first_25": Case(None, coarse),
         "first_10": Case(None, medium),
+        "first_5": Case(None, make_query(5)),
         "first_4": Case(None, fine),
         "repeat_25": Case(coarse, coarse),
         "repeat_10": Case(medium, medium),
@@ -88,6 +89,7 @@ def list_cases(day_count: int, resolution: float) -> dict[str, Case]:
         "period": Case(coarse, make_query(25, range(day_count // 7, day_count * 2 // 3))),
         "grouping": Case(coarse, make_query(25, resample="month")),
         "statistic": Case(coarse, make_query(25, statistics=["std", "max"])),
+        "statistic_5": Case(make_query(5), make_query(5, statistics=["std", "max"])),
         "inner_box": Case(coarse, replace_box(coarse, lat=[-60, 60], lon=[-150, 120])),
         "cut_box": Case(coarse, replace_box(coarse, lat=[-58, 61], lon=[-148, 121])),
         "anomaly": Case(

@@ -385,3 +385,4 @@
 - [X1: each node got its own unreserved copy of a blob](x1-blob-responses.md)
 - [X3 and S11: large queries saturated the storage link and failed](x3-plan-transfer.md)
 - [X4: readable segments were called unreadable during a drain](x4-partition-during-drain.md)
+- [The last bits of a spatial reduction depended on placement](fused-tile-leaves.md)

@@ -96,3 +96,14 @@ they use one cached block, and decoding straight into a leader's buffer when onl
 
 What remains, in percent of the nodes' time: regrid 28, decoding and selecting 17, reading and checksums 8, copies of values and
 bitmaps 11, event loops 8, the time mean 4, and reading the clock 2.
+
+## With the partial store
+
+Shared filters were to be removed if they gained under 10% beside the store. They stay. These are the CPU seconds of four storage nodes
+of one thread on a busy machine, for the 120 large queries of `mixed` on 256 cached days, 40 at a time, with three seeds. The answers
+were not verified. One thread per node gives scans more members than twelve do, and the store served only 6 to 10% of the bytes.
+
+| | With shared filters | Without | More CPU time without |
+|---|---|---|---|
+| `"cache": false` | 18.4; 16.9; 19.5 | 21.9; 20.4; 22.9 | 19%; 20%; 17% |
+| With the store | 21.4; 19.5; 23.2 | 23.2; 21.5; 27.9 | 8%; 10%; 20% |
