@@ -57,15 +57,22 @@ std::map<std::string, ExpiryTimers::Timer> list_expiry_timers(
   for (const auto& [key, ingest] : snapshot.ingests) {
     timers[get_timer_id(ingest)].timeout = config.ingest_timeout;
   }
-  std::ignore = snapshot.visit_versions("", [&](const VersionRecord& version) {
+  const auto add_lifetime_timer = [&](const VersionRecord& version) {
     if (version.lifetime_seconds() > 0) {
       timers[get_lifetime_timer_id(version)].timeout =
           std::chrono::seconds(version.lifetime_seconds());
-      if (version.retirement_time() == 0 && version.tags().empty()) {
-        expiring_versions.push_back(version);
-      }
     }
-    if (version.is_extended() || version.retirement_time() == 0) {
+  };
+  snapshot.visit_datasets([&](const DatasetRecord& record) {
+    add_lifetime_timer(record.latest());
+    if (record.latest().lifetime_seconds() > 0 && record.latest().tags().empty()) {
+      expiring_versions.push_back(record.latest());
+    }
+    return true;
+  });
+  std::ignore = snapshot.visit_retired_versions("", [&](const VersionRecord& version) {
+    add_lifetime_timer(version);
+    if (version.is_extended()) {
       return Status{};
     }
     ExpiryTimers::Timer& timer = timers[get_timer_id(version)];

@@ -43,6 +43,7 @@ def hold_refresh(cluster, disk_faults):
             cleanup.enter_context(disk_faults.inject_fault(directory, "blocked_syncs"))
         gateway = list_gateway_clients(cluster)[0]
         job_id = gateway.request_json("POST", "/v1/datasets/means/refresh", {})["job_id"]
+        assert job_id is not None
         yield wait_for_job(cluster, job_id, lambda job: job["completed_fraction"] == 1, "it writes")
 
 
@@ -59,14 +60,14 @@ def saved_means():
         yield cluster, faults
 
 
-@pytest.mark.parametrize(("seed", "role"), [(1, "compute"), (2, "storage"), (3, "all")])
-def test_refresh_survives_kills_and_leaves_the_earlier_version_intact(saved_means, seed, role):
+@pytest.mark.parametrize("role", ["compute", "storage", "all"])
+def test_refresh_survives_kills_and_leaves_the_earlier_version_intact(saved_means, role):
     cluster, disk_faults = saved_means
     cluster.wait_until_healthy()
     wait_until_replicated(cluster)
     version = cluster.run_json("dataset", "show", "means")["version"]
     earlier = read_means(cluster, "--dataset-version", version)
-    correct_days(cluster, [40 * seed, 500, 799 + 31 * seed], seed)
+    correct_days(cluster, [40 * (version % 10), 500, 799 + 31 * version], seed=version)
     expected = write_result(cluster, "query", write_query(cluster, QUERY))
 
     with contextlib.ExitStack() as restarts, hold_refresh(cluster, disk_faults) as job:

@@ -12,10 +12,10 @@ MONTHLY = {"name": "reduce_time", "statistics": ["mean", "std", "count"], "resam
 CHAINS = {
     "subset": [MASK, {"name": "points", "lat": [1, 20], "lon": [3, -100]}],
     "monthly": [MASK, {"name": "regrid", "resolution": 30}, MONTHLY],
-    "covered months": [MONTHLY | {"min_valid_fraction": 0.7, "weights": "duration"}],
-    "annual index": [MONTHLY | {"resample": "season"}, {"name": "reduce_space"}],
+    "covered_months": [MONTHLY | {"min_valid_fraction": 0.7, "weights": "duration"}],
+    "seasonal_index": [MONTHLY | {"resample": "season"}, {"name": "reduce_space"}],
     "climatology": [{"name": "reduce_time", "statistics": ["trend", "p90"], "group_by": "month"}],
-    "calendar days": [{"name": "reduce_time", "group_by": "calendar_day"}],
+    "calendar_days": [{"name": "reduce_time", "group_by": "calendar_day"}],
     "anomaly": [{"name": "anomaly", "baseline": ["2020-03", "2021-03"], "group_by": "month"}],
     "rolling": [{"name": "rolling_mean", "window": 5}, {"name": "stride", "time": 3}],
     "mean": [{"name": "reduce_time"}],
@@ -37,13 +37,17 @@ def assert_is_current(cluster, name, query_path):
     assert actual.sizes == expected.sizes
 
 
-def test_refreshed_datasets_equal_new_runs_after_each_kind_of_change(cluster, dataset_name):
+@pytest.mark.parametrize("first_index", range(3))
+def test_refreshed_datasets_equal_new_runs_after_each_kind_of_change(
+    cluster, dataset_name, first_index
+):
+    chain_names = list(CHAINS)[first_index::3]
     days = [day for day in range(500) if not 200 <= day < 290]
     ingest_days(cluster, dataset_name, days, 0, "--segment-shape", "8,7,18")
     paths = {}
-    for index, filters in enumerate(CHAINS.values()):
-        query = {"dataset": dataset_name, "variables": ["sst"], "filters": filters}
-        paths[name := f"{dataset_name}_{index}"] = write_query(
+    for chain_name in chain_names:
+        query = {"dataset": dataset_name, "variables": ["sst"], "filters": CHAINS[chain_name]}
+        paths[name := f"{dataset_name}_{chain_name}"] = write_query(
             cluster, query | {"dtype": "float64"}
         )
         cluster.run("query", paths[name], "--save-as", name)
@@ -70,45 +74,43 @@ def test_refreshed_datasets_equal_new_runs_after_each_kind_of_change(cluster, da
             assert_is_current(cluster, name, path)
             if 0 < outcome["computed_step_count"] < outcome["step_count"]:
                 partial_names.add(name)
-    assert len(partial_names) >= 7
+    assert partial_names == paths.keys() - {f"{dataset_name}_mean"}
 
 
-@pytest.fixture(scope="module")
-def monthly_means(cluster):
-    """Ten years of days, less the last one, in the default layout."""
-    name, grid = "refreshed", {"lat": np.arange(-58, 60, 4.0), "lon": np.arange(2, 360, 4.0)}
-    ingest_days(cluster, name, range(3652), 0, **grid)
-    query = {"dataset": name, "variables": ["sst"], "filters": [MASK, MONTHLY], "cache": False}
-    path = write_query(cluster, query)
-    cluster.run("query", path, "--save-as", f"{name}_monthly")
-    return name, grid, path
-
-
-@pytest.mark.parametrize("change", ["new day", "correction", "removal"])
-def test_refresh_of_ten_years_computes_and_writes_one_month(cluster, monthly_means, change):
-    name, grid, query_path = monthly_means
-    saved_name = f"{name}_monthly"
-    uuid = cluster.run_json("dataset", "show", saved_name)["uuid"]
+def test_refresh_of_ten_years_computes_and_writes_one_month(cluster, dataset_name):
+    name, grid = (
+        f"{dataset_name}_means",
+        {"lat": np.arange(-58, 60, 4.0), "lon": np.arange(2, 360, 4.0)},
+    )
+    ingest_days(cluster, dataset_name, range(3652), 0, **grid)
+    query = {"dataset": dataset_name, "variables": ["sst"], "filters": [MASK, MONTHLY]}
+    query_path = write_query(cluster, query)
+    cluster.run("query", query_path, "--save-as", name)
+    uuid = cluster.run_json("dataset", "show", name)["uuid"]
 
     def list_files():
         return set().union(*(list_shards(node, uuid) for node in cluster.get_nodes("storage")))
 
-    earlier_files = list_files()
-    if change == "removal":
-        cluster.run("dataset", "remove-steps", name, "--time", "2021-03-05:2021-03-09")
-    else:
-        ingest_days(cluster, name, [3652 if change == "new day" else 1000], 1, "--update", **grid)
+    def get_chunk_bytes(query):
+        return cluster.run_json("explain", write_query(cluster, query))["chunk_bytes"]
 
-    outcome = cluster.run_json("dataset", "refresh", saved_name)
+    for change in (
+        lambda: ingest_days(cluster, dataset_name, [3652], 1, "--append", **grid),
+        lambda: ingest_days(cluster, dataset_name, [1000], 1, "--update", **grid),
+        lambda: cluster.run("dataset", "remove-steps", dataset_name, "--time", "2021-03-05"),
+    ):
+        earlier_files = list_files()
+        change()
 
-    assert (outcome["computed_step_count"], outcome["step_count"]) == (1, 120)
-    assert len(list_files() - earlier_files) == len(MONTHLY["statistics"])
-    first_bytes = cluster.run_json("explain", query_path)["chunk_bytes"]
-    assert show_job(cluster, outcome["job_id"])["statistics"]["chunk_bytes"] < 0.03 * first_bytes
-    assert_is_current(cluster, saved_name, query_path)
-    provenance = cluster.run_json("dataset", "show", saved_name)["provenance"]
-    assert provenance["query"]["filters"] == [MASK, MONTHLY]
-    assert not cluster.run_json("dataset", "refresh", saved_name)["is_changed"]
+        outcome = cluster.run_json("dataset", "refresh", name)
+
+        assert (outcome["computed_step_count"], outcome["step_count"]) == (1, 120)
+        assert len(list_files() - earlier_files) == len(MONTHLY["statistics"])
+        job_query = show_job(cluster, outcome["job_id"])["query"]
+        assert get_chunk_bytes(job_query) < 0.03 * get_chunk_bytes(query)
+        assert_is_current(cluster, name, query_path)
+        assert cluster.run_json("dataset", "show", name)["provenance"]["query"] == query
+        assert not cluster.run_json("dataset", "refresh", name)["is_changed"]
 
 
 def test_refresh_of_a_result_of_a_result_computes_only_the_changed_steps(cluster, dataset_name):
