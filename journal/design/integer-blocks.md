@@ -11,7 +11,7 @@ gains repeat within about 0.08, so small changes were judged by their shares of 
 
 ## What each change gained
 
-Gains are over 0.2.0. "Flags" is `l2p_flags & 70 == 0` on a packed dataset of `shapes` at a ratio of 7.3, on the general path.
+Gains are over 0.2.0, as sums of all runs; the first row has medians. "Flags" is `l2p_flags & 70 == 0` on a packed dataset of `shapes` at a ratio of 7.3, on the general path.
 
 | State | Ratio 4 | Ratio 5 | Ratio 50 | No mask | `>= 3` | Area mean, no mask | Flags | Mixed masks |
 |---|---|---|---|---|---|---|---|---|
@@ -37,6 +37,13 @@ versions alternate three times, and the answers are verified. **Every target is 
 
 The cold gains are no higher than [the earlier ones](direct-reads.md) of 1.6, 1.7 and 2.5, which had two worker threads per node. c78206f was not run with all cores,
 so only the first table compares with it. The cached gains are lower than there. That was not profiled; 32 read-ahead buffers exceed the L3 cache, which is the first thing to check.
+
+`shapes --seed 91 --datasets 3` on the busy machine gave a geometric mean of **1.08** for 12 queries (target 2), of which two were below 0.9: 0.70 and 0.84. Each takes
+only 0.1 to 0.3 CPU seconds, so single figures are noisy. `peers` was not run again.
+
+Four fuzzers ran for four minutes each under the address and undefined-behaviour sanitizers without a find: the blocks on all instruction sets (46,000 inputs), the band
+(57,000), the codec (51,000) and shards (507,000). On a cluster, 120 random boxes, masks and ratios from 2 to 120 gave equal bits on the fused and the general path,
+the missing cells of 0.2.0, and its means within 1.2e-15.
 
 ## Integer blocks
 
