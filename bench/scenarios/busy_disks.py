@@ -73,7 +73,11 @@ class RowRunner:
     ) -> None:
         self._cluster = cluster
         self._settings = argparse.Namespace(
-            seed=seed, disk_mib_per_second=DISK_MIB_PER_SECOND, profile=False, native_client=None
+            seed=seed,
+            disk_mib_per_second=DISK_MIB_PER_SECOND,
+            profile=False,
+            native_client=None,
+            cache=False,
         )
         pool = stack.enter_context(start_client_processes())
         self._loads = LoadRunner(cluster, pool, self._settings, user_count)

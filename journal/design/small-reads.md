@@ -63,5 +63,7 @@ dependent reads take under 40 ms at a limit on bytes, and under 120 ms at a limi
 
 - Nothing loads the newest days in advance. After a restart of the host, their first readers wait for the disk like cold maps.
 - The first megabyte of a file, where it is read with its header, and the writes of an ingest are left to the kernel's eviction.
-- The row `newest_with_faults` has run only on an overloaded machine: no query failed, but its latencies say nothing.
+- **The target of 200 ms under faults is not shown.** `newest_with_faults` ran only on a machine with 43% of steal time. With 192 days, no query failed, and
+  the p99 was 1,018 ms against 261 ms without faults. That row pauses a quarter of the disks and a third of the gateways. The cause was not examined; a client
+  without earlier responses may wait 1 s for the paused gateway.
 - No real hard disk was measured.
