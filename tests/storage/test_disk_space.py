@@ -8,28 +8,15 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import get_node_states, get_replication, list_shards, wait_until_replicated
 from harness.source_files import write_source_file
 from harness.testing.catalog_faults import read_metric, spawn_node
+from harness.testing.small_disks import mount_small_disks
 
 MEBIBYTE = 1 << 20
 FREQUENT_COLLECTION = {"garbage_collection_interval_seconds": 1}
-
-
-@contextlib.contextmanager
-def mount_small_disks(directory, count, sizes_mib=(16,)):
-    """Gives the first `count` storage nodes of a cluster in `directory` `sizes_mib` in turn."""
-    with contextlib.ExitStack() as cleanup:
-        for index in range(count):
-            (disk := directory / "data" / f"storage-{index}").mkdir(parents=True)
-            options = f"size={sizes_mib[index % len(sizes_mib)] * MEBIBYTE},mode=700"
-            if subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", disk]).returncode:
-                pytest.skip("mounting a small file system needs privileges")
-            cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=False)
-        yield directory
 
 
 def resize_disks(directory, size_bytes):
