@@ -6,7 +6,8 @@ refinements, and days are appended between them. Those of `unrelated` share noth
 new cluster, whose four storage nodes get disk limits and a small page cache from control groups.
 Sampled cells of every answer are compared with NumPy, and all bytes between the runs.
 
-NEARCUT_BINARY=PATH with `--caches off` measures another release.
+To measure another release, pass `--caches off`, set NEARCUT_BINARY, and put its Python package
+first in PYTHONPATH.
 """
 
 import argparse
@@ -21,7 +22,6 @@ import zlib
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-import netCDF4
 import numpy as np
 import xarray as xr
 
@@ -37,7 +37,6 @@ from bench.common import (
 )
 from bench.limited_disks import limit_storage_nodes
 from bench.sampled_verification import assert_cell_matches, average_cells, read_cells
-from bench.scenarios import archive
 from bench.users import add_users, connect_user
 from bench.working_day_workload import (
     APPEND_COUNT,
@@ -49,10 +48,12 @@ from bench.working_day_workload import (
     draw_working_day,
 )
 from harness.cluster import Cluster, JsonObject, start_cluster
+from harness.source_files import write_source_file
 from nearcut.config import ClientConfig
 from nearcut.xarray_result import load_result
 
 LOADS = ("working-day", "unrelated")
+STORAGE_COUNT = 4
 MAIN_JOB_BYTES = 20e12
 USER_START_INTERVAL_SECONDS = 0.25
 MEAN_THINK_SECONDS = 0.25
@@ -88,20 +89,23 @@ def fetch_answer(client: nearcut.Client, job: Job) -> Answer:
 
 
 def write_appended_days(cluster: Cluster, day_count: int) -> list[Path]:
-    """Returns files of the next days, which repeat the values of the first ones."""
-    paths = [cluster.directory / f"day{index}.nc" for index in range(APPEND_COUNT)]
-    for index, path in enumerate(paths):
-        date = FIRST_DATE + datetime.timedelta(index)
-        query_path = path.with_suffix(".json")
-        query_path.write_text(f'{{"dataset": "sst", "box": {{"time": ["{date}", "{date}"]}}}}')
-        cluster.run("query", query_path, "-o", path)
-        with netCDF4.Dataset(path, "a") as file:
-            time_axis = file["time"]
-            dates = [datetime.datetime(2020, 1, 1) + datetime.timedelta(n) for n in (0, day_count)]
-            shift = np.diff(netCDF4.date2num(dates, time_axis.units))[0]
-            for name in ("time", getattr(time_axis, "bounds", None)):
-                if name:
-                    file[name][:] = file[name][:] + shift
+    """Returns files of the next days, which repeat the values and the packing of the first ones."""
+    dates = [str(FIRST_DATE + datetime.timedelta(day)) for day in (0, APPEND_COUNT - 1)]
+    days = cluster.query({"dataset": "sst", "box": {"time": dates}})
+    packing = {"scale_factor": 0.01, "add_offset": 273.15, "_FillValue": np.int16(-32768)}
+    paths = []
+    for index in range(APPEND_COUNT):
+        sst, quality = (days[name][index] for name in ("sst", "quality_level"))
+        codes = ((sst - 273.15) / 0.01).round().fillna(-32768)
+        variables: dict[str, tuple[np.ndarray, JsonObject]] = {
+            "sst": (codes.values.astype(np.int16), sst.attrs | packing),
+            "quality_level": (quality.values.astype(np.int8), quality.attrs),
+        }
+        time_axis = days["time"]
+        coordinate = time_axis[index] + day_count * (time_axis[1] - time_axis[0])
+        path = cluster.directory / f"day{index}.nc"
+        axes = days["lat"], days["lon"], [coordinate.item()]
+        paths.append(write_source_file(path, variables, *axes, time_axis.attrs["units"]))
     return paths
 
 
@@ -169,9 +173,7 @@ def run_load(
     jobs: list[Job], uses_cache: bool, arguments: argparse.Namespace
 ) -> tuple[JsonObject, list[int]]:
     """Returns the figures and the digests of the answers."""
-    with start_cluster(
-        archive.STORAGE_COUNT, 3, arguments.node_memory, uses_cache=uses_cache
-    ) as cluster:
+    with start_cluster(STORAGE_COUNT, 3, arguments.node_memory, uses_cache=uses_cache) as cluster:
         generate_dataset(cluster, arguments.days, arguments.seed)
         users = add_users(cluster, arguments.users)
         has_appends = arguments.load == "working-day"
@@ -226,23 +228,23 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=2048, help="days of the 0.1-degree dataset")
     parser.add_argument("--jobs", type=int, default=200, help="jobs of the working day")
     parser.add_argument("--users", type=int, default=8, help="users, each with one job at a time")
-    parser.add_argument("--node-memory", default=archive.NODE_MEMORY, help="each node's budget")
+    parser.add_argument("--node-memory", default="1GiB", help="each node's budget")
     parser.add_argument(
         "--host-mebibytes",
         type=int,
-        default=archive.HOST_MEMORY_BYTES // 2**20,
+        default=1280,
         help="memory of each storage node and its page cache",
     )
     parser.add_argument(
         "--disk-mebibytes",
         type=int,
-        default=archive.DISK_BYTES_PER_SECOND // 2**20,
+        default=150,
         help="rate of each disk",
     )
     parser.add_argument(
         "--disk-operations",
         type=int,
-        default=archive.DISK_OPERATIONS_PER_SECOND,
+        default=200,
         help="requests per second of each disk",
     )
     parser.add_argument("--verbose", action="store_true", help="log each job")

@@ -33,3 +33,16 @@ again, so no rule for moving tasks can gain much. The 2.9 s that `placement: com
 The input must leave the replicas once per helper and not once per task: a copy of the hot shards, or the cached output
 of the chain's prefix. The tasks that start together in the first shared scans would also have to be divided, since they alone
 accounted for about 4 s of 6.
+
+## With the partial store
+
+The same load with the cache on (16 + 8 processes, `worker_cpu_percent=25`, one run at a load average above 150):
+
+| Forty main jobs with 12 different chains | Spread | Hot |
+|---|---|---|
+| Empty store | 1.47 s | 7.6 s |
+| The same jobs again | 0.41 s | 0.85 s |
+
+**The target is still missed for the first run, by 5.2 against 1.5.** The jobs arrive together, so none finds an entry, and every task stayed on
+the two replicas. Only a repetition gains: it is nine times as fast, and faster than the spread load without entries. A task fetches
+[entries](partial-store.md) from the replicas wherever it runs, so an overflow of cached tasks would no longer send their input again.
