@@ -71,3 +71,12 @@ One call of the balancer for 1,000 nodes, in CPU milliseconds of one run on a bu
 | Two racks of 6:4 | 327 | 126 | 155 | 110 kB |
 
 With equal disks in 20 racks, every node gets exactly 20 groups of the first pool and 30 of the second.
+
+Two disks of 16 MiB and two of 64 MiB take one ingest of over 85% of their capacity (`tests/storage/test_disk_space.py`). The reserve of such
+small disks is 6%. In the balancer's tests, the fullest of 8 to 1,000 nodes allows at least 94%.
+
+## Simulation
+
+640 seeds with `--bursts` had no violation, nor had 1,299 of 1,300 ordinary seeds, which now change replica counts. They ran on three builds; only 300
+ordinary ones had maintenance. Seed 1206 of commit 83bc39d refused a query with "the gateway's queue is full" although the check counted too few
+concurrent queries for that. Its cause was not found. No injected bug checks yet that the bursts would notice a missing third copy.

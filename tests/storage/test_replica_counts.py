@@ -15,8 +15,8 @@ SETTINGS = {"garbage_collection_interval_seconds": 1}
 SHAPE = "--segment-shape", "2,12,24"
 
 
-@pytest.fixture(scope="module")
-def shared_cluster():
+@pytest.fixture
+def cluster():
     with start_cluster(6, 2, settings=SETTINGS, arguments=["--racks", 3]) as cluster:
         yield cluster
 
@@ -46,8 +46,7 @@ def has_replicas(cluster, name, count):
     return racks and all(len(entry) == len(set(entry)) == count for entry in racks)
 
 
-def test_count_changes_in_both_directions_and_only_for_its_dataset(shared_cluster):
-    cluster = shared_cluster
+def test_count_changes_in_both_directions_and_only_for_its_dataset(cluster):
     generate_dataset(cluster, "changed")
     generate_dataset(cluster, "two")
     generate_dataset(cluster, "three", "--replicas", 3)
@@ -69,8 +68,7 @@ def test_count_changes_in_both_directions_and_only_for_its_dataset(shared_cluste
     assert has_replicas(cluster, "three", 3)
 
 
-def test_appends_and_replacements_keep_the_count(shared_cluster, tmp_path):
-    cluster = shared_cluster
+def test_appends_and_replacements_keep_the_count(cluster, tmp_path):
     first, second = write_random_series(tmp_path, 1, np.arange(24), np.arange(48), 2, 2)
 
     cluster.run("ingest", "kept", first, *SHAPE, "--replicas", 3)
@@ -84,8 +82,7 @@ def test_appends_and_replacements_keep_the_count(shared_cluster, tmp_path):
         assert "dataset set-replicas kept" in process.stderr
 
 
-def test_only_the_owner_changes_the_count(shared_cluster, tmp_path, monkeypatch):
-    cluster = shared_cluster
+def test_only_the_owner_changes_the_count(cluster, tmp_path, monkeypatch):
     generate_dataset(cluster, "owned", "--replicas", 3)
     cluster.run("user", "add", "other", "--roles", "read,ingest", "--output", tmp_path / "user")
     monkeypatch.setitem(cluster.environment, "NEARCUT_CONFIG", str(tmp_path / "user"))
