@@ -77,6 +77,6 @@ small disks is 6%. In the balancer's tests, the fullest of 8 to 1,000 nodes allo
 
 ## Simulation
 
-640 seeds with `--bursts` had no violation, nor had 1,299 of 1,300 ordinary seeds, which now change replica counts. They ran on three builds; only 300
+740 runs with `--bursts` had no violation, nor had 1,299 of 1,300 ordinary seeds, which now change replica counts. They ran on three builds; only 300
 ordinary ones had maintenance. Seed 1206 of commit 83bc39d refused a query with "the gateway's queue is full" although the check counted too few
 concurrent queries for that. Its cause was not found. No injected bug checks yet that the bursts would notice a missing third copy.
