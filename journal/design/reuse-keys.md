@@ -49,6 +49,9 @@ On an idle 32-core machine, with four disks and 17.8 GB at 0.2 degrees; three ru
 A run of this dataset takes 160 ms to read, and its partials at least one request of 5 ms, so about 30 times is the limit from disk. The
 control groups limit reads and writes separately, and writes may follow the query, so **the first runs understate the cost on a real disk.**
 
+At commit e0c23b0, three more runs took 0.12 to 0.22 s at ratio 25, 0.21 to 0.22 s at ratio 10 and 0.44 to 0.56 s at ratio 4. With the
+entries in memory they took 0.036 to 0.043, 0.040 to 0.041 and 0.11 to 0.12 s: at least 78, 77 and 28 times as fast as without the cache.
+
 Shares of the disk bytes on a busy machine, with two disks at 0.3 degrees; one run each, at ratio 25 unless stated:
 
 | Later query | Both kinds | Only regridded steps | Only partials | Target |
@@ -77,7 +80,12 @@ of which only 43% was cached. The threshold is now 1/8. It has a price where pro
 | 1/8 | 16% | 1.46 and 1.67 |
 
 At 1/8, a node wrote 285 MB for about 930 MB that it read, and most of the added time was the kernel's, for new pages and writes.
-**So jobs that share little are more than 3% slower on cached data.** The next step is to keep entries of ratios 5 to 9 only on their
+**So jobs that share little are more than 3% slower on cached data.** On the limited disks, a first run at ratio 5 took 0.99 to 1.03 times
+as long, with 31% more CPU time in the one run for which it was printed. Another statistic then took 1.6 instead of 3.4 s, and 47% of the
+disk bytes. The first run writes that much, so on a disk that shares its time between reads and writes, such an entry pays from its first
+hit on, and costs up to 47% without one.
+
+The next step is to keep entries of ratios 5 to 9 only on their
 second miss, with a marker entry for the first. It would cost one of the about three hits that such an entry gets in a working day.
 
 ## Checks
