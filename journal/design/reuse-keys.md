@@ -71,7 +71,7 @@ tiles, so the strips of the cut box touch most of their chunks. In a box of many
 ## The threshold for regridded steps
 
 At first they were kept up to 1/16 of the uncompressed input. That excluded 0.5 degrees from 0.1, the commonest grid of `working-day`,
-of which only 43% was cached. The threshold is now 1/8. It has a price where processors are the limit. For the 120 large queries of
+of which only 43% was cached. Commit 3f7c2f1f tried 1/8. It has a price where processors are the limit. For the 120 large queries of
 `mixed` on a page-cached dataset, with an empty store on a busy machine:
 
 | Threshold | Cached bytes | Storage CPU time over `"cache": false` |
@@ -84,6 +84,9 @@ At 1/8, a node wrote 285 MB for about 930 MB that it read, and most of the added
 as long, with 31% more CPU time in the one run for which it was printed. Another statistic then took 1.6 instead of 3.4 s, and 47% of the
 disk bytes. The first run writes that much, so on a disk that shares its time between reads and writes, such an entry pays from its first
 hit on, and costs up to 47% without one.
+
+**The threshold is 1/16 again,** because the working day had about the same disk traffic with either, and twice the writes at 1/8. The other
+figures of this entry and of [the store's](partial-store.md) at ratio 5, and the run at full size, are from builds with 1/8.
 
 The next step is to keep entries of ratios 5 to 9 only on their
 second miss, with a marker entry for the first. It would cost one of the about three hits that such an entry gets in a working day.

@@ -10,8 +10,8 @@ namespace nearcut {
 namespace {
 
 /// The uncompressed chunks of an entry are at least this much larger than it. For one 16-bit
-/// variable and its flags, that is a regrid by a factor of 4.6.
-constexpr std::uint64_t kMinSizeRatio = 8;
+/// variable and its flags, that is a regrid by a factor of 6.5.
+constexpr std::uint64_t kMinSizeRatio = 16;
 /// Computing the cells that entries lack must read at most this share of the chunks.
 constexpr double kMaxPartialReadShare = 0.75;
 /// Bounds the share of the store's memory that one long task holds.
