@@ -114,6 +114,8 @@ const std::vector<FilterVariants> kFilterVariants = {
     {R"({"name": "gradient"})", {R"({"variables": ["air"]})"}},
     {R"({"name": "stride"})",
      {R"({"time": 2})", R"({"level": 2})", R"({"lat": 2})", R"({"lon": 2})"}},
+    {R"({"name": "select_steps", "indices": [0]})",
+     {R"({"indices": [1]})", R"({"indices": [0, 1]})"}},
     {R"({"name": "levels", "values": [0]})", {R"({"values": [10]})"}},
     {R"({"name": "regrid", "resolution": 2})",
      {R"({"resolution": 4})", R"({"method": "bilinear"})", R"({"method": "nearest"})",

@@ -9,7 +9,7 @@ from harness.cluster import NEARCUT_BINARY
 
 @pytest.mark.parametrize(
     ("words", "expected"),
-    [("clu", "cluster"), ("cluster d", "down"), ("cluster up --me", "--memory")],
+    [("clu", "cluster"), ("cluster d", "down"), ("cluster up --mem", "--memory")],
 )
 def test_bash_completes_commands_and_options(words, expected):
     script = f"""source <("$0" completion bash); COMP_WORDS=(nearcut {words})
