@@ -68,7 +68,12 @@ def test_replicas_with_the_contents_of_an_older_version_are_bypassed_and_repaire
         for shard in intact_shards.keys() - old_shards.keys():
             Path(node["data_dir"], shard).write_bytes(stale_contents[shard.parts[-2:]])
 
-        assert_bit_identical(cluster.query(QUERY), expected)
+        def has_query_found_damage():
+            assert_bit_identical(cluster.query(QUERY), expected)
+            return "repairing " in Path(node["log_path"]).read_text()
+
+        # A small query avoids a node that was slow, and then reads none of its shards.
+        wait_until(has_query_found_damage, "a query has read a stale shard")
 
         wait_until(lambda: read_shards(node) == intact_shards, "all shards are repaired")
 
