@@ -160,6 +160,7 @@
 - [RE1: a partitioned job listed the unreadable segments of one partition](re1-unreadable-segments-of-one-partition.md)
 - [RE2: a partition kept retrying a failed gateway while the others were full](re2-retries-of-failed-gateway.md)
 - [Format 3: rewrites filled disks, and small nodes refused corrections](rewrite-space-and-memory.md)
+- [A saved result could replace ingested data](saved-over-ingested.md)
 - [S1: a units text aborted every gateway](s1-nested-reference-time.md)
 - [S10: a query revealed the versions of a restricted dataset](s10-restricted-versions.md)
 - [S12: abandoned requests stayed in the planning queue](s12-abandoned-planning.md)

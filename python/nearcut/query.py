@@ -173,8 +173,8 @@ class Query(FilterMethods):
     ) -> "Dataset":
         """Saves the result in the cluster, and returns the dataset. An interrupt cancels the job.
 
-        For a user without the role `ingest`, its name gets the prefix "USER.". `replace` permits an
-        existing name, and the dataset is deleted after the time `expires`.
+        For a user without the role `ingest`, its name gets the prefix "USER.". `replace` permits
+        the name of a saved dataset, and the dataset is deleted after the time `expires`.
         """
         from nearcut.client import Dataset
 

@@ -75,7 +75,7 @@ std::vector<Parameter> make_detach_parameters() {
            .type = ValueType::flag},
           {.name = "--save-as", .help = "Save the result as a dataset", .value_name = "NAME"},
           {.name = "--replace",
-           .help = "Let --save-as replace a dataset of that name",
+           .help = "Let --save-as replace a saved dataset of that name",
            .type = ValueType::flag},
           {.name = "--expires",
            .help = "Delete the dataset of --save-as after this time, such as 12h or 30d",

@@ -1,5 +1,8 @@
 #include "ingest/saving_rules.h"
 
+#include <algorithm>
+
+#include "catalog/records/dataset_changes.h"
 #include "catalog/records/detached_jobs.h"
 #include "catalog/records/saved_datasets.h"
 #include "catalog/records/users.h"
@@ -21,6 +24,18 @@ Status check_prefix(const CatalogCache& cache, const std::string& name, const Us
   return {};
 }
 
+/// A save would discard the ingested version, and reset the name's access list. That list also
+/// governs the retired versions and, even after a purge, the results computed from them.
+bool is_ingested_name(const DataSnapshot& snapshot, const std::string& name) {
+  const DatasetRecord& record = snapshot.get_dataset(name);
+  if (record.has_latest()) {
+    return !is_saved_version(record.latest());
+  }
+  const auto is_saved = [](const VersionRecord* version) { return is_saved_version(*version); };
+  return (record.last_version() > 0 && !record.has_saved_versions()) ||
+         !std::ranges::all_of(list_readable_versions(snapshot, name), is_saved);
+}
+
 }  // namespace
 
 Status check_saving_rules(const DataSnapshot& snapshot, const CatalogCache& cache,
@@ -36,6 +51,12 @@ Status check_saving_rules(const DataSnapshot& snapshot, const CatalogCache& cach
                             "only a job can give dataset '{}' a provenance or a lifetime",
                             dataset.name)
                : Status();
+  }
+  if (is_ingested_name(snapshot, dataset.name)) {
+    return make_error(ErrorCode::already_exists,
+                      "the name '{}' is that of ingested data, which a saved result cannot "
+                      "replace, even after a deletion; choose another name",
+                      dataset.name);
   }
   if (record.has_latest() && !request.may_discard_data()) {
     return make_error(ErrorCode::already_exists,

@@ -9,7 +9,8 @@
 namespace nearcut {
 
 /// Applies the rules of saved datasets to `request`, whose dataset is `dataset`: only a job writes
-/// one, under a free name that has no other user's prefix, and no ingest changes its steps.
+/// one, under a name that has neither another user's prefix nor ingested data, and no ingest
+/// changes its steps.
 [[nodiscard]] Status check_saving_rules(const DataSnapshot& snapshot, const CatalogCache& cache,
                                         const BeginIngestRequest& request, const Dataset& dataset,
                                         bool is_change, bool is_job, const User& user);

@@ -11,7 +11,7 @@ from harness.gateway import list_gateway_clients
 from harness.replicas import count_replicas
 from harness.testing.catalog_faults import empty_etcd, run_catalog_command
 from harness.testing.detached_jobs import add_user_view, write_query
-from harness.testing.ingest import make_source, write_netcdf
+from harness.testing.ingest import assert_dataset_equals, make_source, write_netcdf
 
 CLIMATOLOGY = [{"name": "reduce_time", "group_by": "month"}]
 # The result of `sst` over 4 days at 10 degrees.
@@ -117,6 +117,36 @@ def test_replaced_version_of_a_restricted_input_is_not_shared(cluster, source, t
     save_result(ada, tiled_dataset, name, "--replace", filters=CLIMATOLOGY)
 
     assert f"version 1 of dataset '{name}'" in get_error(ada, "dataset", "grant", name, ben.name)
+
+
+def test_saved_result_never_replaces_ingested_data(cluster, dataset_name, tmp_path):
+    ada = create_user(cluster, "--roles", "read,ingest")
+    source = make_source((0, 1))
+    ada.run("ingest", dataset_name, write_netcdf(source, tmp_path / "source.nc"))
+
+    for user in (ada, cluster):
+        for options in (["--replace"], ["--replace", "--expires", "1s"], []):
+            process = save_result(
+                user, dataset_name, dataset_name, *options, filters=CLIMATOLOGY, check=False
+            )
+
+            assert "is that of ingested data" in process.stderr
+    assert_dataset_equals(cluster, dataset_name, source)
+
+
+@pytest.mark.parametrize("deletion_options", [[], ["--purge"]])
+def test_saved_result_never_takes_over_the_access_list_of_ingested_data(
+    cluster, dataset_name, tiled_dataset, tmp_path, deletion_options
+):
+    ada, ben = create_user(cluster, "--roles", "read,ingest"), create_user(cluster)
+    ada.run("ingest", dataset_name, write_netcdf(make_source((0, 1)), tmp_path / "source.nc"))
+    save_result(ben, dataset_name, "derived")
+    ada.run("dataset", "delete", dataset_name, *deletion_options)
+
+    process = save_result(ada, tiled_dataset, dataset_name, filters=CLIMATOLOGY, check=False)
+
+    assert can_read(ben, f"{ben.name}.derived")
+    assert "is that of ingested data" in process.stderr
 
 
 def test_prefix_of_another_user_is_refused(cluster, source):

@@ -1127,7 +1127,7 @@ components:
           maxLength: 64
         connections: {description: Divides the job as for this many connections, type: integer, minimum: 1, maximum: 64}
         save_as: {description: The name of the dataset that the result becomes, type: string}
-        replace: {description: Permits an existing name in `save_as`, type: boolean}
+        replace: {description: Permits the name of a saved dataset in `save_as`, type: boolean}
         lifetime_seconds: {description: The time after which that dataset is deleted, type: integer, minimum: 1}
     JobList:
       type: object
