@@ -68,8 +68,11 @@ class FullSizeWorkload:
 
     def draw_small_query(self, load: str) -> JsonObject:
         if load == "series":
-            (south, _), (west, _) = self._draw_area(1, 1)
             size = self._fine_resolution
+            # The box must be one target cell, also if `size` does not divide one degree.
+            south, west = (
+                round(math.ceil(round(low / size, 6)) * size, 6) for low, _ in self._draw_area(1, 1)
+            )
             days = range(self._day_count)
             return make_mean_query(days, (south, south + size), (west, west + size), size, True)
         days = self._draw_days(self._random.randint(7, min(92, self._day_count)))
