@@ -23,8 +23,9 @@ def submit_job(cluster, query, *options):
 
 
 def show_job(cluster, job_id):
-    """Returns {} while no gateway answers."""
-    return json.loads(cluster.run("job", "show", job_id, "--json", check=False).stdout or "{}")
+    """Waits until a gateway answers."""
+    command = ("job", "show", job_id, "--json")
+    return json.loads(wait_until(lambda: cluster.run(*command, check=False).stdout, "it is shown"))
 
 
 def wait_for_job(cluster, job_id, condition, description):
@@ -32,7 +33,7 @@ def wait_for_job(cluster, job_id, condition, description):
 
     def find_job():
         job = show_job(cluster, job_id)
-        return job and condition(job) and job
+        return condition(job) and job
 
     return wait_until(find_job, description)
 
