@@ -54,8 +54,9 @@ def start_cluster_with_small_disks(
         )
 
 
-def generate_dataset(cluster, name):
-    cluster.run("generate", name, "--days", 4, "--resolution", 4, "--segment-shape", "1,15,15")
+def generate_dataset(cluster, name, day_count=4):
+    options = ["--days", day_count, "--resolution", 4, "--segment-shape", "1,15,15"]
+    cluster.run("generate", name, *options)
 
 
 def fill_disk(cluster, node):
@@ -187,7 +188,8 @@ def test_a_purge_frees_disks_that_a_repair_has_filled(tmp_path):
         names = []
         while shutil.disk_usage(lost_node["data_dir"]).used < 0.72 * DISK_BYTES:
             names.append(f"sst-{len(names)}")
-            generate_dataset(cluster, names[-1])
+            # A day takes about 7% of each disk, so the last one cannot fill any.
+            generate_dataset(cluster, names[-1], day_count=1)
 
         def are_full_disks_reported():
             status = cluster.run("cluster", "status", "--json", check=False).stdout
