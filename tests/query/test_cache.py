@@ -229,6 +229,51 @@ def test_regridded_steps_serve_another_period_statistic_and_box(cluster, client,
     wait_until_cached(client, query)
 
 
+def test_entries_of_a_packed_variable_do_not_serve_its_widened_version(
+    cluster, client, dataset_name, tmp_path
+):
+    ingest_days(cluster, dataset_name, range(32), 0)
+    query = make_query(dataset_name, MAIN_JOB[:2], time=["2020-01", "2020-01"])
+    wait_until_cached(client, query)
+    packed_buffers, _ = fetch_result(client, query)
+    source = make_source([40], 1, LATITUDES, LONGITUDES)[["sst", "quality"]]
+    source["sst"] = (source.sst.dims, np.full(source.sst.shape, 280, np.float32), {"units": "K"})
+
+    cluster.run("ingest", dataset_name, write_netcdf(source, tmp_path / "wide.nc"), "--append")
+
+    compare_with_fresh_result(client, query)
+    compare_with_fresh_result(client, query | {"version": 1})
+    # If both versions had equal bits, a stale entry would pass the comparisons.
+    has_other_bits = fetch_result(client, query)[0] != packed_buffers
+    assert has_other_bits
+
+
+def test_cached_query_keeps_its_bytes_when_a_node_misses_a_correction():
+    with (
+        start_cluster(3, 2, arguments=["--threads", 2], uses_cache=True) as cluster,
+        nearcut.connect(cluster.config_path) as client,
+    ):
+        ingest_days(cluster, "corrected", range(32), 0)
+        query = make_query("corrected")
+        wait_until_cached(client, query)
+        old_buffers, _ = fetch_result(client, query)
+        # A node writes its entries to the disk when it stops.
+        cluster.stop()
+        cluster.start()
+
+        cluster.kill_node(cluster.get_nodes("storage")[0])
+        compare_with_fresh_result(client, query)
+        ingest_days(cluster, "corrected", range(32), 1, "--update", "--yes")
+        compare_with_fresh_result(client, query)
+        cluster.start()
+
+        wait_until_cached(client, query)
+        is_corrected = fetch_result(client, query)[0] != old_buffers
+        assert is_corrected
+        is_old_version_unchanged = fetch_result(client, query | {"version": 1})[0] == old_buffers
+        assert is_old_version_unchanged
+
+
 def test_command_line_disables_the_cache(cluster, client, dataset_name, tmp_path):
     ingest_days(cluster, dataset_name, range(32), 0)
     query_path, statistics_path = tmp_path / "query.json", tmp_path / "statistics.json"
