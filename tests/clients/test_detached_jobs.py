@@ -262,6 +262,7 @@ def test_deleted_input_stays_readable_until_the_job_ends(queue_cluster, user):
     [
         ("dataset delete INPUT --purge --yes", "was purged while the job ran"),
         ("dataset restrict INPUT root", "has no access"),
+        ("dataset restrict USER.saved root", "has no access"),
         ("user revoke USER", "was revoked while the job ran"),
         (
             "generate USER.saved --days 1 --resolution 10",

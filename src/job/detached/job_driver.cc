@@ -10,6 +10,7 @@
 #include "executor/message_types.h"
 #include "executor/node_scheduler.h"
 #include "ingest/cell_messages.h"
+#include "ingest/ingest_attempt.h"
 #include "job/detached/partition_dispatcher.h"
 #include "job/detached/result_attempt.h"
 #include "job/job_records.h"
@@ -492,6 +493,8 @@ Result<User> JobDriver::check_job() const {
                       "dataset '{}' was changed or deleted while the job ran; submit the job again",
                       job_.output_name());
   }
+  NEARCUT_RETURN_IF_ERROR(
+      check_ingest_permission(*snapshot, job_.output_name(), /*discards_data=*/true, user));
   return user;
 }
 
