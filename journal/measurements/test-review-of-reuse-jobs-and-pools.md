@@ -46,13 +46,14 @@ No change that was read hides a defect of the product. The largest loss of cover
 ## New tests under stalls
 
 Most new files with processes ran once, in whole or in part, while a random storage or compute node of the test's cluster was
-paused for 1 to 3 s, with gaps of 0.2 to 1.5 s. etcd was not paused. One run finds only frequent failures. The matrix of
-`test_job_completes_while_a_node_has_failed`, `test_cache.py`, `tests/query/test_refresh.py` and `test_result_files.py` were not run so.
+paused for 1 to 3 s, with gaps of 0.2 to 1.5 s. etcd was not paused. One run finds only frequent failures. Of
+`tests/faults/test_detached_jobs.py`, only six cases ran to their end.
 
 | Test | Finding | Fix |
 |---|---|---|
 | `test_backup_has_finished_and_unfinished_jobs` | **Failed:** `show_job` returned `{}` after one failed command. | dd423ad3 makes it wait. |
 | `test_files_of_a_failed_disk_go_to_all_other_disks` | **Failed,** and again with a deliberate pause during `generate`. Groups then move, and `lost_shards` includes moved files, which need no repair. | Wait until each shard has exactly two copies before the listing. That passed with the same pause. |
+| `test_job_completes_while_a_node_has_failed[queued-owner-kill]` | **Failed:** the job was never seen queued. The cause is not confirmed; probably the query of `hold_slot` lost its slot, and the job ran at once. | Untested: if the job ends without being queued, hold a slot and submit again. |
 | `test_slow_filter_shares_work_memory[128MiB]` | The query took 13.8 s of its 40 s. Preemption begins after 5 s. | If it fails, measure what follows the preemption before changing the limit. |
 | `test_saved_dataset_expires`, `test_only_its_user_and_administrators_...`, `listJobs` in `test_openapi.py` | By reading: a listing omits finished jobs if etcd needs over 2 s. | Repeat the listing until it has the job. |
 | `test_backup_has_finished_and_unfinished_jobs` | By reading: two replicas of each shard are asserted at once, while each node collects garbage on its own. | Wait for that state. |
