@@ -258,9 +258,12 @@ bool is_version_purged(const DataSnapshot& snapshot, const VersionRecord& versio
 
 bool is_ingest_ended(const DataSnapshot& snapshot, const IngestRecord& ingest) {
   const DatasetRecord& record = snapshot.get_dataset(ingest.version().name());
+  // A snapshot that lacks the attempt may also precede the submission of its job.
+  const bool has_job_ended = !ingest.job_id().empty() &&
+                             !find_active_job(snapshot, ingest.job_id()) &&
+                             snapshot.find_ingest(ingest.version().generation());
   return record.last_version() >= ingest.version().version() ||
-         record.abort_count() > ingest.abort_count() ||
-         (!ingest.job_id().empty() && !find_active_job(snapshot, ingest.job_id()));
+         record.abort_count() > ingest.abort_count() || has_job_ended;
 }
 
 }  // namespace nearcut

@@ -5,6 +5,8 @@
 
 #include "grid/dataset.h"
 
+#include "catalog/records/dataset_changes.h"
+#include "catalog/records/detached_jobs.h"
 #include "catalog/records/test_support.h"
 
 namespace nearcut {
@@ -118,6 +120,20 @@ TEST(RemovedPathTest, CoversOnlyWholeNames) {
   EXPECT_TRUE(covers_path("shards/u/a", "shards/u/a-compacted"));
   EXPECT_FALSE(covers_path("shards/u", "shards/uv/a"));
   EXPECT_FALSE(covers_path("shards/u/a", "shards/u/ab"));
+}
+
+TEST(EndedIngestTest, SnapshotFromBeforeTheSubmissionDoesNotEndTheAttemptOfAJob) {
+  IngestRecord ingest;
+  *ingest.mutable_version() = make_version(1);
+  ingest.set_job_id("job");
+  DataSnapshot snapshot;
+  EXPECT_FALSE(is_ingest_ended(snapshot, ingest));
+
+  put_record(snapshot, get_ingest_key("attempt"), ingest);
+  EXPECT_TRUE(is_ingest_ended(snapshot, ingest));
+
+  put_record(snapshot, get_active_job_key("job"), ActiveJobRecord());
+  EXPECT_FALSE(is_ingest_ended(snapshot, ingest));
 }
 
 }  // namespace
