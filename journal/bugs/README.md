@@ -387,3 +387,5 @@
 - [X3 and S11: large queries saturated the storage link and failed](x3-plan-transfer.md)
 - [X4: readable segments were called unreadable during a drain](x4-partition-during-drain.md)
 - [The last bits of a spatial reduction depended on placement](fused-tile-leaves.md)
+- [An ingest with `--replicas 3` was acknowledged with two replicas](ingest-replica-count.md)
+- [Maintenance suspended the repair of a substitute's lost files](maintenance-substitute.md)

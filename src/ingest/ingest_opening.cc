@@ -100,6 +100,13 @@ Result<Transaction> plan_replica_count(const DataSnapshot& snapshot, const Membe
                         name, current_count, replica_count);
     }
   }
+  const auto has_name = [&](const auto& entry) { return entry.second.version().name() == name; };
+  if (replica_count < current_count && std::ranges::any_of(snapshot.ingests, has_name)) {
+    return make_error(ErrorCode::failed_precondition,
+                      "an unfinished ingest of dataset '{0}' has {1} replicas, which another "
+                      "cannot lower; finish it, or run `nearcut dataset abort {0}` first",
+                      name, current_count);
+  }
   return build_replica_count_transaction(snapshot, *membership.get_members(), name, replica_count);
 }
 
@@ -298,9 +305,12 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
   proposal.set_abort_count(record.abort_count());
 
   const auto plan_opening = [&](const DataSnapshot& current) -> Result<PlannedWrite> {
-    NEARCUT_ASSIGN_OR_RETURN(const Transaction placement, current.ingests.contains(key)
-                                                              ? Transaction{}
-                                                              : plan_replicas(current));
+    // The count may have been lowered since a joined attempt was opened.
+    const bool keeps_count =
+        current.ingests.contains(key) &&
+        std::cmp_less_equal(request.replica_count(), current.placement->get_replica_count(name));
+    NEARCUT_ASSIGN_OR_RETURN(const Transaction placement,
+                             keeps_count ? Transaction{} : plan_replicas(current));
     NEARCUT_ASSIGN_OR_RETURN(
         const PlacementMap map,
         placement.puts.empty() ? *current.placement : parse_placement_map(placement.puts[0].value));

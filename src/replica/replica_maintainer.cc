@@ -283,7 +283,7 @@ std::set<std::size_t> ReplicaMaintainer::find_deferred_groups(
   const MaintenanceTimes times = read_maintenance_times(node_.cache.get_state(), get_record_time());
   std::set<std::size_t> deferred_groups;
   for (const auto& [index, count] : group_indices) {
-    if (is_copy_deferred(map, index, node_.config.id, times)) {
+    if (!refilled_groups_.contains(index) && is_copy_deferred(map, index, node_.config.id, times)) {
       deferred_groups.insert(index);
     }
   }
@@ -316,7 +316,12 @@ Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
       check.missing_counts[index] = 0;
     }
   }
+  std::erase_if(refilled_groups_,
+                [&](std::size_t index) { return !check.missing_counts.contains(index); });
   deferred_groups_ = find_deferred_groups(map, check.missing_counts);
+  if (is_new_file_epoch) {
+    refilled_groups_.merge(deferred_groups_);
+  }
   is_returning_ = map.list_node_groups(node_.config.id).empty();
   const Status status =
       check.missing_counts.empty()

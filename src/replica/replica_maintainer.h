@@ -186,6 +186,9 @@ class ReplicaMaintainer {
   TimeSlice time_slice_;
   /// The groups that the last check has skipped, and that count as incomplete.
   std::set<std::size_t> deferred_groups_;
+  /// The incomplete groups in which this node was a substitute when a file epoch began. It may have
+  /// lost the files written during the maintenance, so it does not defer them.
+  std::set<std::size_t> refilled_groups_;
   /// The ingest attempts that were open during the last check of a new file epoch.
   std::vector<std::string> inherited_attempts_;
   std::shared_ptr<const std::vector<Member>> members_;

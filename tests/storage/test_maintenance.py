@@ -1,5 +1,9 @@
 """`cluster maintenance` keeps stopped nodes from being repaired, while writes continue."""
 
+import contextlib
+import shutil
+from pathlib import Path
+
 import pytest
 import xarray as xr
 
@@ -11,6 +15,7 @@ from harness.replicas import (
     wait_until_replicated,
     wait_until_stored_twice,
 )
+from harness.testing.catalog_faults import spawn_node
 
 SETTINGS = {"repair_delay_seconds": 1, "garbage_collection_interval_seconds": 1}
 
@@ -56,6 +61,27 @@ def test_stopped_rack_is_not_repaired_until_its_maintenance_ends(ending):
             options = ["--cancel"] if ending == "cancel" else ["--for", "1s"]
             cluster.run("cluster", "maintenance", "rack-1", *options)
             wait_until_stored_twice(running_nodes, old_shards | new_shards)
+
+
+def test_substitute_with_an_empty_disk_restores_the_files_written_during_maintenance():
+    # The long repair delay keeps the substitute from being excluded while it restarts.
+    settings = {**SETTINGS, "repair_delay_seconds": 600}
+    with start_cluster(3, 1, settings=settings) as cluster, contextlib.ExitStack() as cleanup:
+        generate_dataset(cluster, "old")
+        wait_until_replicated(cluster)
+        *running_nodes, stopped_node = cluster.get_nodes("storage")
+        cluster.run("cluster", "maintenance", stopped_node["id"], "--for", "1h")
+        cluster.kill_node(stopped_node)
+        new_shards = generate_dataset(cluster, "new")
+        substitute = running_nodes[1]
+        assert new_shards <= list_shards(substitute)
+
+        cluster.kill_node(substitute)
+        shutil.rmtree(substitute["data_dir"])
+        Path(substitute["data_dir"]).mkdir()
+        spawn_node(cluster, substitute, cleanup)
+
+        wait_until(lambda: new_shards <= list_shards(substitute), "the new shards are restored")
 
 
 def test_node_in_maintenance_keeps_its_groups_while_another_loses_them():

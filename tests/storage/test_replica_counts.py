@@ -82,6 +82,31 @@ def test_appends_and_replacements_keep_the_count(cluster, tmp_path):
         assert "dataset set-replicas kept" in process.stderr
 
 
+def test_ingest_cannot_lower_the_count_of_an_open_ingest(cluster, tmp_path):
+    paths = write_random_series(tmp_path, 1, np.arange(24), np.arange(48), 2, 2)
+    arguments = ["ingest", "sst", *paths, *SHAPE, "--replicas"]
+    cluster.run(*arguments, 3, "--part", "1/2")
+
+    process = cluster.run(*arguments, 2, "--part", "1/2", check=False)
+    cluster.run(*arguments, 3, "--part", "2/2")
+
+    assert has_replicas(cluster, "sst", 3)
+    assert "dataset abort sst" in process.stderr
+
+
+def test_continued_ingest_raises_a_count_that_was_lowered_meanwhile(cluster, tmp_path):
+    paths = write_random_series(tmp_path, 1, np.arange(24), np.arange(48), 2, 2)
+    cluster.run("ingest", "sst", paths[0], *SHAPE)
+    arguments = ["ingest", "sst", *paths, *SHAPE, "--replicas", 3, "--part"]
+    cluster.run(*arguments, "1/2")
+    cluster.run("dataset", "set-replicas", "sst", 2)
+
+    cluster.run(*arguments, "2/2")
+
+    assert cluster.run_json("dataset", "show", "sst")["replica_count"] == 3
+    assert has_replicas(cluster, "sst", 3)
+
+
 def test_only_the_owner_changes_the_count(cluster, tmp_path, monkeypatch):
     generate_dataset(cluster, "owned", "--replicas", 3)
     cluster.run("user", "add", "other", "--roles", "read,ingest", "--output", tmp_path / "user")
