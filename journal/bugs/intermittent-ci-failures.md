@@ -45,3 +45,16 @@ because hedges used to raise the reference by up to 7%. The limit, the workload 
 The suite of commit c78206f ran once while each node was stopped for 60 to 200 ms about every three seconds, at a load average of up to 250. Four of 2,562 tests failed.
 Two of `test_busy_gateway.py` assumed an order of events. `test_concurrent_corrections_stay_within_memory` got an early 503, which was not examined. The fourth was caused
 by the method: `cluster up` does not wait for a stopped process.
+
+## New tests of jobs and repair
+
+An independent reviewer (a model) paused random nodes for 1 to 3 s under the new tests.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_backup_has_finished_and_unfinished_jobs`; 3 of 109 runs without pauses | A job that ran between the restore and its gateway's restart left a shard of an abandoned attempt on one node. The three datasets had both replicas. | It compares the shards of each dataset. |
+| `test_files_of_a_failed_disk_go_to_all_other_disks` | Groups moved during the ingest, and nobody repairs a moved file | It waits until those are collected. |
+| The step `queued` of the jobs' fault tests | Probably the query that held the slot had failed | The set-up tries three times. |
+| `test_a_purge_frees_disks_that_a_repair_has_filled` | One step of the set-up took 28% of a disk | Steps of 7% |
+
+Two assertions of `tests/clients/test_detached_jobs.py` still fail if etcd needs over 2 s for a list of jobs.

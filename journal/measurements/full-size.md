@@ -71,7 +71,8 @@ From 1,000 users on the second client, through Python. The jobs took 34.4 to 35.
 ## What it showed
 
 1. **A repair still makes a scan seven times as long.** The scan had read 90% of its bytes after 21 s, and ended with the repair, which took about 110 s for 400 groups.
-   Nodes that copy move up to 66 MB/s through tunnels on their one core. The guess is that tasks of degraded groups have only such a node, and that repair yields the disk but not the processor.
+   From 45 to 68 s, 36 nodes sent copies, the busiest at 40 to 58 MB/s, which is about what one tunnel carries. Some of those were half idle. The guess is that tasks of
+   degraded groups have only such a node, and that their messages wait behind the copies.
 2. **Clients still move without a fault:** 1 and 9 times in two of five such runs of the brief's query, 0 to 5 times per 40 jobs, and up to 17 times in 7,200 small queries. The one reason
    that was recorded is a second without a response. 200 to 1,000 tasks per load at 0.5 degrees are retried, for an unknown cause.
 3. **The median of 40 jobs ends at 48 to 52% of the run** on hard disks, and at 77% on fast ones. Those jobs have 503,000 tasks, and on fast disks read 1.6 times their distinct bytes.

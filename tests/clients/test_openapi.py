@@ -121,7 +121,11 @@ def call_query_operations(call_operation):
     job_id = call_operation("submitJob", {"query": query, "request_id": "first"})["job_id"]
     wait_until(lambda: call_operation("getJobStatus", job_id=job_id)["result"], "the job completes")
     assert call_operation("getJob", job_id=job_id)["statistics"]["stages"]
-    assert job_id in [job["job_id"] for job in call_operation("listJobs")["jobs"]]
+    # A list omits the finished detached jobs while etcd is slow.
+    wait_until(
+        lambda: job_id in [job["job_id"] for job in call_operation("listJobs")["jobs"]],
+        "it is listed",
+    )
 
 
 def call_dataset_operations(call_operation):

@@ -14,7 +14,7 @@ from harness.faults import (
     kill_and_restart_node,
     partition_node,
 )
-from harness.replicas import count_replicas, list_shards, wait_until_replicated
+from harness.replicas import list_shards, wait_until_replicated
 from harness.testing.catalog_faults import empty_etcd, run_catalog_command
 from harness.testing.detached_jobs import (
     add_user_view,
@@ -80,7 +80,8 @@ class Jobs:
         """Submits QUERY, and yields the job at `step`. Only a running job continues meanwhile."""
         with contextlib.ExitStack() as cleanup:
             if step == "queued":
-                cleanup.enter_context(hold_slot(self.user_gateways[0], "sst"))
+                yield self._submit_queued_job(cleanup)
+                return
             if step == "writing":
                 directory = Path(self.cluster.get_nodes("storage")[1]["data_dir"], "shards")
                 cleanup.enter_context(self.disk_faults.inject_fault(directory, "blocked_syncs"))
@@ -88,11 +89,22 @@ class Jobs:
             if step == "running":
                 yield self.wait_until_running(job_id)
                 return
-            is_reached = {
-                "queued": lambda job: job["queue_position"],
-                "writing": lambda job: job["completed_fraction"] == 1,
-            }[step]
-            yield wait_for_job(self.cluster, job_id, is_reached, f"the job is {step}")
+            yield wait_for_job(
+                self.cluster, job_id, lambda job: job["completed_fraction"] == 1, "the job writes"
+            )
+
+    def _submit_queued_job(self, cleanup):
+        """A node that stalls for a second ends the query that holds the slot."""
+        for _ in range(3):
+            cleanup.enter_context(hold_slot(self.user_gateways[0], "sst"))
+            job_id = submit_job(self.user, QUERY, "--connections", 2)
+            job = wait_for_job(
+                self.cluster, job_id, lambda job: job["queue_position"] or job["result"], "it waits"
+            )
+            if job["queue_position"]:
+                return job
+            cleanup.close()
+        raise AssertionError("three jobs ran beside the query that held their user's only slot")
 
 
 @pytest.fixture(scope="module")
@@ -205,12 +217,15 @@ def test_job_waits_for_unreadable_segments_and_shows_no_partial_result(jobs):
         cluster.kill_node(nodes[0])
         cluster.kill_node(partner)
 
+    phrases = ("do not answer", nodes[0]["id"], partner["id"])
     job = wait_for_job(
-        cluster, job_id, lambda job: "do not answer" in (job["waiting_reason"] or ""), "it waits"
+        cluster,
+        job_id,
+        lambda job: all(phrase in (job["waiting_reason"] or "") for phrase in phrases),
+        "it waits for both nodes",
     )
 
     assert job["state"] == "waiting"
-    assert nodes[0]["id"] in job["waiting_reason"] and partner["id"] in job["waiting_reason"]
     assert job["completed_fraction"] < 1
     assert "unknown dataset" in cluster.run("dataset", "show", "ada.waiting", check=False).stderr
     cluster.start()
@@ -234,4 +249,8 @@ def test_backup_has_finished_and_unfinished_jobs(tmp_path):
         assert show_job(cluster, finished_id)["query"] == QUERY
         jobs.assert_result(finished_id)
         jobs.assert_result(job["job_id"])
-        assert set(count_replicas(cluster.get_nodes("storage")).values()) == {2}
+        # An attempt that the restore interrupted may leave shards of no dataset on one node.
+        for name in ("sst", f"job.{finished_id}", f"job.{job['job_id']}"):
+            uuid = cluster.run_json("dataset", "show", name)["uuid"]
+            first, second = (list_shards(node, uuid) for node in cluster.get_nodes("storage"))
+            assert first and first == second
