@@ -21,11 +21,13 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [The coordinator's thread](design/coordinator-threads.md)
 - [Corrections, and versions that stay readable](design/corrections.md)
 - [CPU permits and thread priorities](design/cpu-permits.md)
-- [Detached jobs: a design that is not built yet](design/detached-jobs.md)
+- [Detached jobs](design/detached-jobs.md)
 - [Differential fuzzing after the fixes](design/differential-fuzzing.md)
 - [The path from the disk after format 3](design/direct-reads.md)
 - [One owner per disk](design/disk-owner.md)
+- [Maintenance, and the repair of a disk](design/disk-repair.md)
 - [Dispatch and hedging](design/dispatch.md)
+- [Checkpoints on disk](design/durable-checkpoints.md)
 - [When an etcd member may vote](design/etcd-start-guard.md)
 - [Exact percentiles in bounded memory](design/exact-percentiles.md)
 - [One implementation of fair sharing](design/fair-sharing.md)
@@ -38,6 +40,7 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Hot regions](design/hot-regions.md)
 - [Committing a version](design/ingest-commit.md)
 - [Ingest: from daily files to time-deep segments](design/ingest.md)
+- [Integer blocks, and frames without copies](design/integer-blocks.md)
 - [Integer sums along longitude](design/integer-regrid.md)
 - [Chunk order and the I/O scheduler](design/io-scheduler.md)
 - [The order of jobs on a large cluster](design/job-order.md)
@@ -49,7 +52,9 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [CSV and PNG beside NetCDF](design/output-formats.md)
 - [Layout of output files](design/output-layout.md)
 - [Tasks are defined in output space](design/output-space-tasks.md)
+- [Overload, slow clients and the fixed cost of a small query](design/overload.md)
 - [Packed groups, and the stored bitmaps in the filters](design/packed-groups.md)
+- [The partial store](design/partial-store.md)
 - [Partitions](design/partitions.md)
 - [One task for all periods of a run](design/period-tasks.md)
 - [Placement groups and repair](design/placement-groups.md)
@@ -60,16 +65,20 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [A canonical order of sums](design/reduction-order.md)
 - [Registered filters](design/registered-filters.md)
 - [The syncs of a repair](design/repair-syncs.md)
+- [Three replicas, shares by capacity, and two racks](design/replica-pools.md)
 - [Memory of HTTP requests and responses](design/request-memory.md)
 - [Compressing results](design/result-compression.md)
 - [The result stream and the cursor](design/result-stream.md)
+- [Keys and entries of the partial store](design/reuse-keys.md)
 - [Revocation without a dependency on etcd](design/revocation.md)
+- [Saved datasets: axes, access, quotas, usage and refresh](design/saved-datasets.md)
 - [Prefetching queued scans](design/scan-prefetch.md)
 - [Shard files and their reads](design/segment-reads.md)
 - [Shard format 3](design/shard-format-3.md)
 - [Sharing filters between the members of a scan](design/shared-prefixes.md)
 - [Shared scans](design/shared-scans.md)
 - [Small queries on 32 cores](design/small-query-latency.md)
+- [Small reads on busy disks](design/small-reads.md)
 - [The source profile](design/source-profile.md)
 - [The strip codec and the reader of format 2](design/strip-codec.md)
 - [Synthetic data](design/synthetic-data.md)
@@ -82,12 +91,14 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 ## Measurements
 
 - [Baseline](measurements/baseline.md)
+- [1,000 nodes on separate machines](measurements/catalog-on-separate-machines.md)
 - [The cold archive on separate machines](measurements/cold-archive.md)
 - [Compilers, link-time and profile-guided optimization](measurements/compilers.md)
 - [Independent review of the durability and freshness changes](measurements/durability-review.md)
 - [The cost of a failed node on real processes](measurements/fault-cost.md)
 - [The final independent check](measurements/final-check.md)
 - [Trying the manual as a new user](measurements/first-use.md)
+- [20 TB on 400 machines](measurements/full-size.md)
 - [Overload and faults with 104 to 240 nodes](measurements/overload-on-one-machine.md)
 - [Comparison with other tools](measurements/peer-comparison.md)
 - [Forms of the main job](measurements/query-shapes.md)

@@ -1,36 +1,36 @@
 # Status of the targets of 0.3
 
-**Nothing of 0.3 has run at full size yet.** "Locally" means processes on one 32-core machine, mostly beside other work; the
-linked entries have the methods. A target that is met only locally or in simulation still needs that run.
+"Full size" is [one run on 400 machines](measurements/full-size.md) at commit 278dd47, with one figure per load unless several are given. "Locally" means
+processes on one 32-core machine, mostly beside other work; the linked entries have the methods.
 
 ## 43: Layout and CI
 
 | Target | State | Evidence |
 |---|---|---|
-| The layout matches `docs/architecture.md`; version 0.3.0; journal index | Met | |
-| No test imports another | Met | ruff enforces it |
-| Three intermittent tests | Met; one cause is inferred. Three others failed once each under heavy load, and one of those is open. | [Entry](bugs/intermittent-ci-failures.md) |
-| `./run check` in 3 minutes | Not timed | |
-| `.ci/run` under 25 minutes without caches; three consecutive passes | Not shown: a run beside other work took 15 to 22 minutes | |
-| Record fields for pools and jobs, the `cache` pool, a service class for `is_small` | Not reached | Left to their first users |
-| Measure prefix sharing again | Not reached | It needs the partial store |
+| The layout matches `docs/architecture.md`; version 0.3.0; journal index; no test imports another | Met | |
+| Three intermittent tests | Met; one cause is inferred | [Entry](bugs/intermittent-ci-failures.md), with five later ones |
+| `./run check` in 3 minutes | **Missed:** over 270 s under load | |
+| `.ci/run` under 25 minutes without caches; three consecutive passes | **Not shown.** One run without caches took 34 minutes, and failed. | |
+| Record fields for pools and jobs; the `cache` pool | Met | |
+| A service class for `is_small` | Not reached | |
+| Measure prefix sharing again | Met: it saves 8 to 20% of the CPU time, and stays | [Keys](design/reuse-keys.md) |
 
 ## 33: The brief's query
 
 | Target | State | Evidence |
 |---|---|---|
-| `nearcut job profile`, `./run bench full-size` | Met | [Profiles](design/job-profile.md), [a local run](measurements/scaled-down-loads.md) |
-| Canonical order; one task per run | Met: 73,800 tasks for 863,409 | [Order](design/reduction-order.md), [tasks](design/period-tasks.md). Spatial tiles that are divided for memory, and registered reducers, still depend on the query. |
-| The brief's query in 68 s, also with faults at 70% | Not reached | Locally, at a quarter of the rates, [partitions](design/partitions.md) take 1.13 (C++) and 1.22 (Python) times the link's limit. |
-| Monthly over whole-period means, 1.1 | Met locally: 1.05 | Four nodes do not load a coordinator |
-| No coordinator thread above half a core | Not reached | [Calculated](design/coordinator-threads.md): 0.37 |
-| Monthly means on hard disks, 1.15 times the limit | Met locally on generated data: 1.01 to 1.11. **Missed** on real data: 1.24 to 1.56. | [Layers of 2.2 MB meet the limit on requests](design/direct-reads.md) |
-| 40 uneven jobs, 1.25 times the limit | Met on 32 local nodes without a limit on requests: 1.22. **Missed** on 8 with it: 1.25 to 1.32. | [Job order](design/job-order.md), [the local run](measurements/scaled-down-loads.md) |
-| Their median job at 33% | **Missed:** 43 to 49% in simulation, 54 to 58% on 32 local nodes, and 65 to 85% on 8 | A short job's scans also read for longer ones; its limit is 28 to 33%. |
-| Their tail of 3%; no job over twice its equal share | Met in simulation | The tail of 0.2.0 was not reproduced. |
-| No reconnection without a fault | Not reached | [The 172 were not reproduced](design/false-suspicion.md). One run on nodes of 96 MiB had 56, whose causes were not recorded. |
-| A scan during a repair, 1.3 | Met locally: 1.3 | |
-| 40 jobs on one tile, 1.5 | **Missed;** the overflow was built and removed | [Sending the input costs as much as running the job](design/hot-regions.md) |
+| `nearcut job profile`, `./run bench full-size`; canonical order; one task per run | Met | [Profiles](design/job-profile.md), [order](design/reduction-order.md). Spatial tiles that are divided for memory, and registered reducers, still depend on the query. |
+| The brief's query in 68 s, verified | **Met at full size:** 27 and 34 s; 46 s in Python | |
+| The same with a gateway and a storage node lost at 70% | Met at full size: 29 s | |
+| Monthly over whole-period means, 1.1 | **Missed** at full size: 1.19 (12.9 and 10.9 s) | Its storage nodes idle 17% of the time, against 10% |
+| No coordinator thread above half a core | Met over a whole run: 0.29. Single seconds reach 0.6. | |
+| Monthly means on hard disks, 1.15 times the limit | Met at full size: 1.05 for the bytes from disk. Real data, locally: 1.08 to 1.16. | [Requests](design/direct-reads.md) |
+| 40 uneven jobs, 1.25 times the limit | Met at full size: 1.09 | |
+| Their median job at 33% | **Missed** at full size: 48 to 52% | [A short job's scans also read for longer ones](design/job-order.md) |
+| Their tail of 3%; no job over twice its equal share | Met at full size: 1.6%; met in simulation | |
+| No reconnection without a fault | **Missed** at full size: 0 to 9 per large load, for 172 | |
+| A scan during a rack's repair, 1.3 | **Missed** at full size: 7. The repair ended. | The cause is a guess |
+| 40 jobs on one tile, 1.5 | **Missed:** 5.2 on the first run; a repeat is 9 times as fast | [Sending the input costs as much as the job](design/hot-regions.md) |
 | Python's files at 0.8 of the command line | Not shown: 0.5 to 1.8 under load | [Partitions](design/partitions.md) |
 | Fault tests and simulations of partitions; clients of 0.2.0 | Met | |
 
@@ -48,55 +48,96 @@ linked entries have the methods. A target that is met only locally or in simulat
 
 ## 35: The catalog at 1,000 nodes
 
-All on 150 processes with a proportional CPU quota: [relays](design/catalog-relays.md), [memory](design/catalog-memory.md).
+On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), with three members of two cores, unless stated.
 
 | Target | State |
 |---|---|
-| Start: the first query in 15 s, `healthy` in 45 s | Met locally: 7 s; 8 to 17 s |
-| Idle: 0.3 cores per member | Met locally: 0.05 to 0.11 |
-| etcd paused or starved | Met locally: writes after 5 s and 2 s, no move |
-| A member is lost; a rack leaves: no failed write, p99 of 2 s | No write failed. **Missed:** 2.4 s and 3.0 s, at a load average above 100. A write has about ten etcd calls. |
+| After a power cut: the first query in 15 s, `healthy` in 45 s | Met: 14 s and 25 s. **Missed** with clients at all 200 gateways, before a fix: 83 s. |
+| A new cluster: the same | Not recorded. At full size, 404 nodes were ready after 9 s. |
+| Idle: 0.3 cores per member | Met: 0.12 |
+| etcd paused or starved | Met: writes after 10 s and 2 s, and no move |
+| A rack leaves: no failed write, p99 of 2 s at 10 per second | **Missed:** 5.0 s at 3 per second, and 8.6 s at 10 without a fault. None failed. The nodes had 0.08 cores each. |
+| A member is lost: the same | **Missed** with 150 local nodes: 2.4 s. Not run on separate machines. |
+| An ingest excludes no node and moves no group | Met at full size |
 | 10,000 users and 100,000 versions in 512 MiB | Met when idle: 63 MiB. Some passes and a relay's responses are outside the pools, and a restart is not `ready` for minutes. |
 | An overload test that fails on 0.2.0 | Met |
-| 1,000 nodes on separate machines | Not reached |
 
 ## 36: Reuse
 
-The [bound plan](design/bound-plan.md) with normal forms is met. The partial store, baselines, `working-day` and all targets are not
-reached. A regridded cell's bits can still differ for a box across the longitude seam, which its keys must respect.
+| Target | State | Evidence |
+|---|---|---|
+| Bound plan; the store; both kinds of entry; baselines; scans by generation; `explain`; `working-day` | Met. Tasks fetch the other replica's entries instead of going there. | [Keys](design/reuse-keys.md), [store](design/partial-store.md) |
+| A working day: twice the jobs, a third of the wait, 4 times 0.2.0 | **Missed:** 1.18, 0.55 and 1.3, on 640 days | An entry of a regrid by 5 is a quarter of the bytes that it replaces |
+| The same query again: 20 times at a ratio of 10 or more | **Missed:** 9.8 at full size, where 74,000 tasks take 3.4 s; locally 7 to 27 from disk, and 77 from memory | |
+| At a ratio of 4: 5 times, or 1.3 times the delivery | Met: 6.5 locally; 29.6 s at full size, the time of its delivery | |
+| Another period, grouping, statistic or inner box: a tenth of the bytes | Met: 0.5% at full size, 1 to 5% locally. **Missed** for a box that cuts cells on four sides of a two-tile dataset: 103%. | |
+| After an append or correction, 3% | Met locally: 0.7% and 2.2% | |
+| Jobs that share nothing, 3% slower | Met at full size on hard disks, for one job. **Missed** on cached data: 15 to 19% more CPU time. | |
+| Random sequences give equal bytes; access | Met, but the sequences run in one process. **The harness turns the cache off for most other tests.** | |
 
 ## 37: Bytes and CPU time
 
 | Target | State | Evidence |
 |---|---|---|
-| Stored bytes read: 2.5 times fewer (real), 1.55 (generated) | Met: 2.7, 1.8 | [Format 3](design/shard-format-3.md) |
-| A point series reads a quarter | Met on generated data with a mask: 0.19. Real: 0.26. Without a mask: 0.37. | |
-| Parity; `dataset rewrite`; ingest no slower | Met, except that `generate` and a single day of 16 variables take 1.1 times as long | |
-| GB per CPU second: 4 times (real), 3 (generated) | **Missed:** 2.1 to 2.5, and 1.6 to 1.7 | [Without any kernel time, 3.2 and 2.1](design/direct-reads.md); [profile](design/fused-path.md) |
-| `shapes`: 2 times, none below 0.9 | **Missed:** 1.0; nine of 32 below 0.9, the worst 0.65 | Masks that need both layers decode 2.3 times as slowly |
-| 4.5 times Numba, 60 times Dask | **Missed:** 2.3 and 27, as 0.2.0 | [The fused path only makes up for the integer regrid that it replaced](design/fused-path.md#why-peers-gained-so-little) |
-| Storage 1.05; queries without a mask 1.1 | **Missed:** 1.06 to 1.17, and 1.41 for one real day of small shards; 1.1 to 1.4 | Parity takes at least 8 KiB per shard |
-| No page cache churn | Not done | Direct reads save a tenth of the CPU time |
-| The mean of 20 TB in 15 s | Not reached | |
+| Stored bytes read: 2.5 times fewer (real), 1.55 (generated) | Met: 2.7, 1.74 at full size | [Format 3](design/shard-format-3.md) |
+| A point series reads a quarter | Met at full size: 36 MB for 200. Real: 0.26. Without a mask: 0.37. | |
+| Parity; `dataset rewrite`; ingest no slower | Met, except that `generate` and a single day of 16 variables take 1.1 times as long, and `generate` 1.3 times at full size | |
+| The mean of 20 TB in 15 s | Met at full size: 10.4 and 10.9 s. The first query after the ingest took **19.6 s.** | |
+| GB per CPU second: 4 times (real), 3 (generated) | **Missed:** 2.2, and 1.5 to 1.8 | [Integer blocks](design/integer-blocks.md), [profile](design/fused-path.md) |
+| `shapes`: 2 times, none below 0.9 | **Missed:** 1.08; two of 12 at 0.70 and 0.84 | |
+| 4.5 times Numba, 60 times Dask | **Missed:** 2.3 and 27, not measured since the integer blocks | |
+| Storage 1.05; queries without a mask 1.1 | **Missed:** 1.06 to 1.17, and 1.41 for one real day of small shards; 1.0 to 1.3 | Parity takes at least 8 KiB per shard |
+| No page cache churn | Met: scans evict their own pages | [Small reads](design/small-reads.md) |
+| Fuzzers under sanitizers | Four ran for four minutes each. `scan_test` does not link with the preset `fuzz`. | |
 
-**Slower than 0.2.0:** queries that read both layers of packed data run at 0.65 to 0.84 of its rate, and 16 overlapping jobs of which four do so at 0.68.
-Ten of 240 sampled queries that 0.2.0 ran on nodes of 64 or 128 MiB are now refused for memory.
+**Slower than 0.2.0:** cached queries that read both layers run at 0.76 to 0.87 of its rate, and 16 overlapping jobs with mixed masks at 0.91.
+Seven of 73 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for memory.
 
 ## 38: Detached jobs
 
-`JobRunner` is met. The rest is not reached; there is a [design](design/detached-jobs.md).
+| Target | State | Evidence |
+|---|---|---|
+| Detached jobs, saved datasets, grants, quotas, `usage`, the console | Met. No filter produces the axis `region` yet. | [Jobs](design/detached-jobs.md), [datasets](design/saved-datasets.md) |
+| The client is away: 1.05 scans; all processes are killed: 1.10 | Met: 0.97; 1.02 to 1.03 detached, and 1.09 to 1.12 attached | [Checkpoints](design/durable-checkpoints.md) |
+| Jobs with one result segment (H13) | **Missed** for a job of one task | |
+| Two nodes that share data are away | Met, but the job read 1.5 to 2.3 scans | |
+| `--save-as` at 1.3 times the scan | **Not shown:** 25.9 s at full size, which is below the attached query and 2.0 times monthly means at 0.5 degrees | Its own scan was not timed alone |
+| `refresh` reads and writes 3% | Met locally: 0.8% and 1.2% | Rolling means and whole-period means recompute everything |
+| Equal bits under faults | Met in 36 combinations, of which CI runs 12. A power loss is only simulated. | |
 
 ## 39: Small queries
 
-Cost after pruning is met, and 100,000 unsorted points read 0.79 scans. The rest is not reached.
+| Target | State | Evidence |
+|---|---|---|
+| Cold maps, p99 of 250 ms | **Missed** at full size: 292, for 1,046 | [Small reads](design/small-reads.md) |
+| The newest days, 100 ms; 200 ms with faults | At full size 92 with a filled store, and **138** with an empty one; **327** after the faults | A client waits 1 s for a silent gateway |
+| A cold series, 500 ms | Met at full size: 404 | |
+| The main jobs lose at most 15% | Met at full size: 7 to 10%; **16%** with the faults | |
+| The knee at 3,600 per second | Met: 4,283, but on a machine where 0.2.0 has 2,128, and with repeated queries | [Overload](design/overload.md) |
+| Goodput of 90% at 2.5 times the knee; normal within 2 s | **Missed:** 83 to 86%; met: 0.25 s | |
+| 100,000 unsorted points in one scan | Met | |
+| Twice the idle time beside 100 slow downloads | Borderline: 1.1 to 2.1, and 5 to 10 in one disturbed run | |
+| S5; H8 | Met; not reached | |
+| Profiles of 20 GB on 400 nodes, and of one real day | Calculated only; not reached | |
 
-## 40, 41, 42, 44
+## 40: Failures
 
-Not reached, except that filters have one descriptor each (41), shards have parity (40), and the known issues have their own page (44).
+| Target | State | Evidence |
+|---|---|---|
+| Three replicas, five members, two racks, the status table, maintenance | Met in tests and simulation | [Pools](design/replica-pools.md) |
+| Unequal disks filled to 85% | Met on four nodes with 160 MiB in all | |
+| A disk of 12 is repaired 10 times as fast | **Missed:** 4 times, on a few megabytes. The rate is still fixed. | [Repair](design/disk-repair.md) |
+| Yearly loss under 0.1% with two replicas; 0.001% with three | **Missed;** met by calculation | The same |
+| Backups retain their files | Not reached | |
+
+## 41, 42, 44
+
+Not reached, except that filters have one descriptor each, datasets can hold every axis of a result (41), and the known issues have their own page (44).
 
 ## 45: Promises
 
-Independent testers (models) tried format 3, results under faults, the catalog's relays and the source profile, and reviewed the changed
-tests. They found three kinds of wrong value in appends and eight other bugs, which are fixed. One test is weaker than before: the bound on an
-append's written bytes excludes parity and padding. Whole sanitizer runs, 100,000 seeds and the full-size run are not reached.
-Six test files under ThreadSanitizer showed no race, but 14 of their 72 tests failed after its stacks overflowed; they are larger now, and that run was not repeated.
+Independent testers (models) tried format 3, results under faults, the catalog's relays and the source profile. They found three kinds of wrong value in appends
+and eight other bugs, which are fixed. One test is weaker than before: the bound on an append's written bytes excludes parity and padding.
+TESTERS
+Whole sanitizer runs, 100,000 seeds and the final run at full size are not reached. Six test files under ThreadSanitizer showed no race, but 14 of their 72 tests
+failed after its stacks overflowed; they are larger now, and that run was not repeated.

@@ -30,6 +30,7 @@
 - [A7: directions were averaged arithmetically](a7-averaged-directions.md)
 - [A8: `rolling_mean` made a constant series vary](a8-mean-of-equal-values.md)
 - [A9: a percentile of sums was converted with one offset](a9-median-of-sums.md)
+- [The expiry of records removed the attempt of a new job](attempt-of-new-job-removed.md)
 - [C1: Dask served one version for another](c1-dask-keys.md)
 - [C10, C5, C19 and C23: position files were misread](c10-position-files.md)
 - [C12: Python could not send a large query over a slow link](c12-slow-upload.md)
@@ -58,6 +59,7 @@
 - [E7: a variance depended on the position of an infinity](e7-variance-with-infinity.md)
 - [E8: `//` gave a zero of the wrong sign](e8-sign-of-zero-quotient.md)
 - [Fused and general members of a scan each read every frame](fused-and-general-members-read-twice.md)
+- [The last bits of a spatial reduction depended on placement](fused-tile-leaves.md)
 - [H1, W8: a late commit undid a command that had nothing to change](h1-late-commit.md)
 - [H10, S15: cancellations that did not hold](h10-cancellations.md)
 - [H11: a query waited behind its own abandoned copy](h11-abandoned-copy.md)
@@ -88,6 +90,7 @@
 - [I7: levels were joined by index](i7-level-labels.md)
 - [I8: other statistics and depths joined a series](i8-statistic-and-depth.md)
 - [I9, TF5: sources in a directory were left out without a message](i9-omitted-sources.md)
+- [An ingest with `--replicas 3` was acknowledged with two replicas](ingest-replica-count.md)
 - [Tests that failed now and then](intermittent-ci-failures.md)
 - [K20: corrupt shards beside deleted ones were not always repaired](k20-damaged-replicas.md)
 - [K20: a gateway of a new cluster could not restart without etcd](k20-first-saved-catalog.md)
@@ -118,6 +121,7 @@
 - [LQ2: a retry on a smaller node failed an admitted query](lq2-retry-on-smaller-node.md)
 - [LQ3: one late quota response let a user exceed the limit of running queries](lq3-late-quota-response.md)
 - [LQ4: registered reducers are slow on small nodes (open)](lq4-filter-restarts.md)
+- [Maintenance suspended the repair of a substitute's lost files](maintenance-substitute.md)
 - [N1: `convert_units` took effect after a later `regrid`](n1-conversion-before-regrid.md)
 - [N2: the regrid of a constant exceeded it](n2-regrid-of-equal-floats.md)
 - [N3: packed zeros became non-zero at large regrid ratios](n3-regrid-at-large-ratio.md)
@@ -160,7 +164,6 @@
 - [RE1: a partitioned job listed the unreadable segments of one partition](re1-unreadable-segments-of-one-partition.md)
 - [RE2: a partition kept retrying a failed gateway while the others were full](re2-retries-of-failed-gateway.md)
 - [Format 3: rewrites filled disks, and small nodes refused corrections](rewrite-space-and-memory.md)
-- [A saved result could replace ingested data](saved-over-ingested.md)
 - [S1: a units text aborted every gateway](s1-nested-reference-time.md)
 - [S10: a query revealed the versions of a restricted dataset](s10-restricted-versions.md)
 - [S12: abandoned requests stayed in the planning queue](s12-abandoned-planning.md)
@@ -175,6 +178,7 @@
 - [S6: any `ingest` user could change the standard name of another's dataset](s6-standard-name.md)
 - [S7: an admitted query failed for combine memory](s7-single-task-combiner.md)
 - [S8 = C11: PNG downloads exceeded the memory budget](s8-png-memory.md)
+- [A saved result could replace ingested data](saved-over-ingested.md)
 - [SM1: undoing the restore of an old backup lost data](sm1-restore-expires-needed-version.md)
 - [SM2: one failed directory listing failed an append](sm2-directory-read-error.md)
 - [SM3: the restore of an old backup deleted a shard of the current catalog](sm3-copy-of-discarded-fork.md)
@@ -386,6 +390,3 @@
 - [X1: each node got its own unreserved copy of a blob](x1-blob-responses.md)
 - [X3 and S11: large queries saturated the storage link and failed](x3-plan-transfer.md)
 - [X4: readable segments were called unreadable during a drain](x4-partition-during-drain.md)
-- [The last bits of a spatial reduction depended on placement](fused-tile-leaves.md)
-- [An ingest with `--replicas 3` was acknowledged with two replicas](ingest-replica-count.md)
-- [Maintenance suspended the repair of a substitute's lost files](maintenance-substitute.md)
