@@ -138,6 +138,15 @@ Not reached, except that filters have one descriptor each, datasets can hold eve
 
 Independent testers (models) tried format 3, results under faults, the catalog's relays and the source profile. They found three kinds of wrong value in appends
 and eight other bugs, which are fixed. One test is weaker than before: the bound on an append's written bytes excludes parity and padding.
-TESTERS
+
+| Later subject | Recorded history under faults | Finds, all fixed without a second check |
+|---|---|---|
+| Reuse | 27,564 right answers during 31 faults; no restored checkpoint and no partition | None |
+| Detached jobs and saved datasets | 352 equal results and 248 refreshes | **`--save-as --replace` could replace ingested data and reset its access list;** an endless wait; a job that failed by a race |
+| Replica counts | 3,006 right answers; no rack, partition or etcd fault | An ingest of three replicas could commit two; maintenance could hide a second failure |
+
+A [review of the changed tests](measurements/test-review-of-reuse-jobs-and-pools.md) found five weaker ones. The largest gap is that no fault test under load has the cache on.
+The last changes to `tests/faults/test_detached_jobs.py` and `test_openapi.py` had no review. One of 1,300 simulation seeds (1206 at commit 83bc39d) refused a query with an unexplained full queue.
+
 Whole sanitizer runs, 100,000 seeds and the final run at full size are not reached. Six test files under ThreadSanitizer showed no race, but 14 of their 72 tests
 failed after its stacks overflowed; they are larger now, and that run was not repeated.

@@ -35,7 +35,7 @@ area-weighted histograms, whose order depends on the query. Registered filters g
 `./run bench reuse --hard-disks`: 3,653 days, disks of 150 MiB/s and 200 requests per second. Nodes restart before the later query,
 so entries come from the disks. Each answer equals that of `"cache": false`. A ratio is that of the grid spacings.
 
-On an idle 32-core machine, with four disks and 17.8 GB at 0.2 degrees; three runs in alternating order, at commit f757bde:
+On an idle 32-core machine, with four disks and 17.8 GB at 0.2 degrees; three runs in alternating order, at an earlier base of commit 49e0c6a1:
 
 | Query | Seconds without the cache | With it | Share of the disk bytes | Target |
 |---|---|---|---|---|
