@@ -10,7 +10,7 @@ processes on one 32-core machine, mostly beside other work; the linked entries h
 | The layout matches `docs/architecture.md`; version 0.3.0; journal index; no test imports another | Met | |
 | Three intermittent tests | Met; one cause is inferred | [Entry](bugs/intermittent-ci-failures.md), with five later ones |
 | `./run check` in 3 minutes | **Missed:** over 270 s under load | |
-| `.ci/run` under 25 minutes without caches; three consecutive passes | **Not shown.** One run without caches took 34 minutes, and failed. | |
+| `.ci/run` under 25 minutes without caches; three consecutive passes | **Not shown.** One run in a fresh checkout took 34 minutes under load, and failed. With caches, an idle machine needs 13. | |
 | Record fields for pools and jobs; the `cache` pool | Met | |
 | A service class for `is_small` | Not reached | |
 | Measure prefix sharing again | Met: it saves 8 to 20% of the CPU time, and stays | [Keys](design/reuse-keys.md) |
