@@ -1,4 +1,4 @@
-"""Deploys an inventory as docs/deployment.md describes, with TLS, on network namespaces."""
+"""Deploys an inventory as docs/operations/deployment.md describes, with TLS, on namespaces."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""Compiles and registers filters as docs/writing-filters.md describes."""
+"""Compiles and registers filters as docs/reference/writing-filters.md describes."""
 
 import subprocess
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Locates and changes the parts of shard files of format 3 (docs/storage-format.md)."""
+"""Locates and changes the parts of shard files of format 3 (docs/internals/storage-format.md)."""
 
 import struct
 

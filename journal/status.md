@@ -44,7 +44,7 @@ processes on one 32-core machine, mostly beside other work; the linked entries h
 | SM4; excuses by state; expected failures by symptom | Met: no acknowledged file was lost | [SM4](bugs/sm4-unexplained-seeds.md) |
 | Refuse an untested etcd | Met | |
 | Entries for the remainders | Met; TO2, TM1 and VC4 have no test | |
-| `docs/source-metadata.md` at half its length | Met: 757 of 1,462 words before later fixes | |
+| `docs/reference/source-metadata.md` at half its length | Met: 757 of 1,462 words before later fixes | |
 
 ## 35: The catalog at 1,000 nodes
 

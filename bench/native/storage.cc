@@ -1,4 +1,5 @@
-// Measures the storage layer alone on synthetic data. docs/performance.md describes its use.
+// Measures the storage layer alone on synthetic data. docs/operations/performance.md describes its
+// use.
 
 #include <fcntl.h>
 

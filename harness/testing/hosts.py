@@ -1,4 +1,4 @@
-"""Hosts on which the commands of docs/deployment.md run unchanged.
+"""Hosts on which the commands of docs/operations/deployment.md run unchanged.
 
 A host has its own network, processes and system directories, and the programs and the user of
 the Debian package. fake_commands/ replaces ssh, scp, sudo and systemctl.

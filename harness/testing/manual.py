@@ -11,7 +11,8 @@ from dataclasses import dataclass
 
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY
 
-PAGES = [REPOSITORY_DIRECTORY / "README.md", *sorted(REPOSITORY_DIRECTORY.glob("docs/*.md"))]
+MANUAL_DIRECTORY = REPOSITORY_DIRECTORY / "docs"
+PAGES = [REPOSITORY_DIRECTORY / "README.md", *sorted(MANUAL_DIRECTORY.rglob("*.md"))]
 
 # Maps the prefix of each example line that no test runs to the reason.
 EXCLUDED_COMMANDS = {

@@ -1,4 +1,4 @@
-/* The C ABI of registered filters. See docs/writing-filters.md. */
+/* The C ABI of registered filters. See docs/reference/writing-filters.md. */
 #pragma once
 
 /* NOLINTBEGIN: this header is C. */

@@ -1,4 +1,4 @@
-// The C++20 wrapper of filter.h. See docs/writing-filters.md.
+// The C++20 wrapper of filter.h. See docs/reference/writing-filters.md.
 #pragma once
 
 #include <cstddef>

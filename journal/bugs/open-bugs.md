@@ -1,7 +1,7 @@
 # Open bugs
 
 Causes are paths under `src/`, as the finders reported them. The fixes are suggestions; none was tried. Their tests are
-expected failures ([how to run them](../../docs/simulation.md#open-bugs)). Each finder also ran a control without the
+expected failures ([how to run them](../../docs/internals/simulation.md#open-bugs)). Each finder also ran a control without the
 trigger, which passed. [H13](h13-regional-anomaly.md) has its own entry.
 
 ## Operations, writes and plots

@@ -10,6 +10,6 @@
 **Fix.** The reservations count those copies.
 
 **Cost and limits.** Partly fixed. OPeNDAP and the xarray backend still need a larger gateway for this dataset;
-[the manual](../../docs/admission.md#requests-and-responses) has the limits. Streaming their coordinates was not tried.
+[the manual](../../docs/operations/admission.md#requests-and-responses) has the limits. Streaming their coordinates was not tried.
 
 **Test.** `test_long_time_axis.py`, with an expected failure for the remainder

@@ -8,7 +8,7 @@ query of one day failed with "can never fit". 880,000 worked.
 **Cause.** The figure from [US3](us3-long-time-axis.md) counted only the gateway's pool `request`. The plan memory of
 a storage node, 41.3 MiB, is a lower limit.
 
-**Fix.** [The manual](../../docs/admission.md#requests-and-responses) states that limit, for queries too. No code changed.
+**Fix.** [The manual](../../docs/operations/admission.md#requests-and-responses) states that limit, for queries too. No code changed.
 
 **Cost and limits.** An ingest still accepts a longer axis. The refusal also suggests a smaller box, which does not help.
 

@@ -52,7 +52,7 @@ The changes were not measured one by one.
 ## Measurements
 
 `./run bench control-plane --storage 120 --compute 30`, with 0.3 cores per member. The 32-core machine had a load average of 100 to 140
-from other work, and each figure is one run. The manual has [the table](../../docs/scaling.md#the-catalog).
+from other work, and each figure is one run. The manual has [the table](../../docs/operations/scaling.md#the-catalog).
 
 | | ddc321e | Relays |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 At ddc321e the main job read every value and the whole quality variable, and dropped half of the valid cells. A series of one
 0.04-degree cell over 28 years read 200 MB for 1.4 kB. A bad sector on the surviving replica was the largest cause of data loss.
-[The format](../../docs/storage-format.md) changes once for all three.
+[The format](../../docs/internals/storage-format.md) changes once for all three.
 
 ## Layers
 

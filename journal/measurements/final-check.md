@@ -15,7 +15,7 @@ from `fault-tests.md`.
 | The streamed scan has smaller segments | Yes. The limits are unchanged. Its lost tasks are smaller, but `finished_work` was set for tasks of that size. | Yes. A scan that has ended tests no fault. |
 | Scans restart if one ends before the fault | Yes. All rounds are checked, so a failed scan still fails the test, and one fault is injected once. | Yes. Only the precondition is retried, at most 5 times. |
 | `DetectsEachInjectedDefect` searches 5,000 seeds, not 300 | **No** for `disconnect_unreported`: the limit exceeds the 1,000 seeds of the regular test, which may therefore miss that defect. After this review, the other five have 300 seeds again. | Partly. It still shows that each check can fail. |
-| The placement test has 32 tasks, not 16 | **No.** At 16 tasks the ratio is 1.24, against a limit of 1.1. | **No.** The test was right and the system misses the target. `docs/scheduling.md` states that limit. |
+| The placement test has 32 tasks, not 16 | **No.** At 16 tasks the ratio is 1.24, against a limit of 1.1. | **No.** The test was right and the system misses the target. `docs/internals/scheduling.md` states that limit. |
 | The straggler test compares work fractions 0.1 and 1, not 0.02 and 0.2 | Yes for growth with job length: the factor 10 and the limit of 1.1 are unchanged. The old pair gives 1.11. | Yes. Peak memory is 123, 136.5, 136.5, 136.5 and 139 MiB at 0.02, 0.1, 0.2, 1 and 4. |
 | The `UnpinnedJob` test was rewritten | Yes, for the present contract. Neither version covers a failed or concurrent derivation. | Yes. Pinning a plan later was removed. |
 
@@ -116,7 +116,7 @@ and ingests that lost a race.
 
 | No. | Finding | Outcome |
 |---|---|---|
-| 1 | If etcd lost its quorum during a user change, every user token got 503 for the whole outage (1 of 10 separate trials) | bb5b53f: 0 of 37 trials. `docs/security.md` states the remaining case. |
+| 1 | If etcd lost its quorum during a user change, every user token got 503 for the whole outage (1 of 10 separate trials) | bb5b53f: 0 of 37 trials. `docs/operations/security.md` states the remaining case. |
 | 2 | At 80 MiB, automatic placement sent tasks to compute nodes whose work pool they exceeded | Fixed in 6462392; the reproduction passes |
 | 3 | A scrub request during a pass was dropped, so damaged shards stayed in a `healthy` cluster | Fixed in f5ecf59; all damage in runs 6 and 7 was repaired |
 | 4 | Just after a partition, one new query was refused for a user limit that was not reached. By reading, a query that reconnects while a quota request is in flight uses the new query's grant. | Open at 6462392. The error asks for a retry in 1 s. |
@@ -151,7 +151,7 @@ no exceeded budget. It found queries that failed although at most one node had f
 ### Method
 
 Clients ran on 4 storage and 3 compute nodes, always with TLS: Python, the command line (NetCDF, Zarr and
-CSV), file downloads, OPeNDAP in netCDF4-python, and an HTTP client written from `docs/result-stream.md`.
+CSV), file downloads, OPeNDAP in netCDF4-python, and an HTTP client written from `docs/internals/result-stream.md`.
 One node at a time was killed, paused, partitioned, restarted with an empty disk, or given a full disk or
 damaged shards; or etcd lost its quorum. A separate program checked the record. It detected 240 of 240
 perturbations of ten kinds, such as one changed cell, a repeated buffer or an omitted segment id.

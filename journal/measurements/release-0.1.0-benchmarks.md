@@ -1,6 +1,6 @@
 # Detailed benchmarks of release 0.1.0
 
-`docs/performance.md` has one or two figures per benchmark. This entry keeps the breakdowns that it once had, from a
+`docs/operations/performance.md` has one or two figures per benchmark. This entry keeps the breakdowns that it once had, from a
 virtual machine with 32 AMD EPYC cores (Zen 3, AVX2) unless stated. Bold figures miss their target.
 
 ## Throughput

@@ -88,5 +88,5 @@ and met the latency target; the subset of 10 GB was not repeated. The last colum
 | Main job on one chunk over HTTP, idle cluster: p50, p99 in ms | p50 10 ms | **14.4**, 32 | 3.9, 6.3 |
 | The same in the repeat | p50 10 ms | 4.1, 6.7 | |
 
-The disk is virtual, and its host may cache it; see [storage-format.md](../../docs/storage-format.md#reading) for
+The disk is virtual, and its host may cache it; see [storage-format.md](../../docs/internals/storage-format.md#reading) for
 read-ahead.

@@ -1,6 +1,6 @@
 # Large clusters with release 0.1.0
 
-`docs/scaling.md` summarizes these runs. The machines were virtual, and each figure is from one run unless it has a
+`docs/operations/scaling.md` summarizes these runs. The machines were virtual, and each figure is from one run unless it has a
 range. Stolen time is the share of the CPU time that the host took from a machine.
 
 ## The catalog at 4 PB

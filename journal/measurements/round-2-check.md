@@ -42,7 +42,7 @@ shards were evicted from the page cache every second. `repair_delay_seconds` was
 | 1 | With one storage node cut from half of its peers, an insertion failed with a false "shards were lost before the commit". The rewriter took an upload with unreachable holders for an absent one, so the gateway excluded no node. | Fixed in eb15b2e. `test_partitioned_corrections.py` failed in 2 of 3 runs before, and in 0 of 3 after. The checker wrote this fix, and nobody reviewed it. |
 | 2 | After a disk was emptied, one group stayed `degraded` for over 4 minutes, until the next fault moved it. The node logged that no other node could supply a shard. | It matches the retry of corrected shards that b387e54 fixes. In run 4, three emptied disks were healthy after 18, 29 and 36 s. |
 | 3 | A write that was repeated at once after SIGKILL twice failed with a conflict, apparently with its own earlier commit | The error asks for a repetition, which succeeded |
-| 4 | On saturated cold disks, a write beside faults took up to 48 s, and a main job up to 51 s. `docs/guarantees.md` states a delay of about 15 s for ingests. | Open. With warm disks the maxima were 14 s and 5 s. No cold run was free of faults, so the delay itself is unknown. |
+| 4 | On saturated cold disks, a write beside faults took up to 48 s, and a main job up to 51 s. `docs/operations/guarantees.md` states a delay of about 15 s for ingests. | Open. With warm disks the maxima were 14 s and 5 s. No cold run was free of faults, so the delay itself is unknown. |
 
 `test_combiner.py[partition_from_odd_peers]` had failed once with an unknown assertion. It passed 3 of 3 runs at eb15b2e.
 Its appends use the rewriter of finding 1, but that cause is not confirmed.

@@ -1,6 +1,6 @@
 # Figures after the second round of speed work
 
-`docs/performance.md` has the figures. `mixed`, `scan`, `peers`, `interfaces`, `limits`, `ingest`, `placement`, `shared-scan` and
+`docs/operations/performance.md` has the figures. `mixed`, `scan`, `peers`, `interfaces`, `limits`, `ingest`, `placement`, `shared-scan` and
 `registered-filters` are of commit fb1f2c7 on 32 Zen 3 cores. All but the first two ran four at a time, on 8 cores each. `faults`,
 `straggler` and the fairness of `mixed` are of a1f0b0b, on an otherwise idle 8-core machine with AVX-512. `baseline` was not run.
 

@@ -1,4 +1,4 @@
-"""Decodes the chunks of stored shards. docs/chunk-codec.md specifies the format."""
+"""Decodes the chunks of stored shards. docs/internals/chunk-codec.md specifies the format."""
 
 import struct
 from typing import NamedTuple

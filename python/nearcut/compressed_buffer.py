@@ -1,4 +1,4 @@
-"""Decompresses result buffers (docs/result-stream.md)."""
+"""Decompresses result buffers (docs/internals/result-stream.md)."""
 
 import struct
 from typing import NamedTuple

@@ -1,4 +1,4 @@
-"""Reads and verifies the frames of a result stream (docs/result-stream.md)."""
+"""Reads and verifies the frames of a result stream (docs/internals/result-stream.md)."""
 
 import contextlib
 import enum

@@ -1,4 +1,4 @@
-"""Detects a stalled gateway long before the stall timeout, as docs/result-stream.md specifies."""
+"""Detects a stalled gateway long before the stall timeout (docs/internals/result-stream.md)."""
 
 import collections
 import contextlib

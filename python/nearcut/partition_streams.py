@@ -1,4 +1,4 @@
-"""Receives the partitions of a job over several connections (docs/result-stream.md).
+"""Receives the partitions of a job over several connections (docs/internals/result-stream.md).
 
 Each response has a thread that only queues its frames. The caller's thread verifies them, and
 owns the cursor and all other state.

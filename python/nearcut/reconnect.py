@@ -1,4 +1,4 @@
-"""Decides whether and when to try another gateway, as docs/result-stream.md specifies."""
+"""Decides whether and when to try another gateway, as docs/internals/result-stream.md specifies."""
 
 import enum
 import time

@@ -1,4 +1,4 @@
-"""The statistics of a job over all its connections (docs/jobs.md)."""
+"""The statistics of a job over all its connections (docs/reference/jobs.md)."""
 
 import collections
 from typing import Any

@@ -128,7 +128,7 @@ class LayeredChunks:
 
 
 class Shard:
-    """A file of docs/storage-format.md. Shapes and positions have the axes time, lat and lon."""
+    """See docs/internals/storage-format.md. Shapes and positions have the axes time, lat, lon."""
 
     def __init__(self, contents: bytes) -> None:
         magic, version, header_bytes, _ = _PREFIX.unpack_from(contents)

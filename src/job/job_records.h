@@ -15,8 +15,8 @@ struct ClusterJob {
   /// See JobReport.
   std::string user_id;
   bool is_active = false;
-  /// A JSON object (docs/jobs.md). It has `query`, `statistics` and `error` only if one job id was
-  /// selected.
+  /// A JSON object (docs/reference/jobs.md). It has `query`, `statistics` and `error` only if one
+  /// job id was selected.
   std::string text;
   /// From the first connection's start to the latest one's end, or to now.
   std::chrono::system_clock::time_point start_time;

@@ -14,8 +14,8 @@ using QueryOutcome = tl::expected<std::string, QueryFailure>;
 /// Runs a query of the user of `client` as a job: access checks, planning, admission and execution.
 /// The cursor of `request` pins the versions and, with its partition, selects the result segments.
 /// A job that is divided into partitions only holds the slot in which they run
-/// (docs/result-stream.md). Every front end uses this function. It takes over the reservation of
-/// `client`, which must cover `request`, and blocks until the job ends.
+/// (docs/internals/result-stream.md). Every front end uses this function. It takes over the
+/// reservation of `client`, which must cover `request`, and blocks until the job ends.
 [[nodiscard]] QueryOutcome run_job(JobServices& services, JobClient& client, QueryRequest request,
                                    ResultSink& sink);
 

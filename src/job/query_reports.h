@@ -1,6 +1,6 @@
 #pragma once
 
-// The JSON documents that describe a query before and after it runs (docs/jobs.md).
+// The JSON documents that describe a query before and after it runs (docs/reference/jobs.md).
 
 #include <string>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Lossless compression of result frames, as docs/result-stream.md specifies it.
+// Lossless compression of result frames, as docs/internals/result-stream.md specifies it.
 
 #include <cstdint>
 #include <memory>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The request and the frames of POST /v1/query, as docs/result-stream.md specifies them.
+// The request and the frames of POST /v1/query, as docs/internals/result-stream.md specifies them.
 
 #include <array>
 #include <bit>

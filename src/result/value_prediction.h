@@ -1,6 +1,7 @@
 #pragma once
 
-// The reversible transform that precedes entropy coding, as docs/result-stream.md specifies it.
+// The reversible transform that precedes entropy coding, as docs/internals/result-stream.md
+// specifies it.
 
 #include <cstddef>
 #include <cstdint>

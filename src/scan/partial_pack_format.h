@@ -1,7 +1,7 @@
 #pragma once
 
-// The index file of a pack of entries (docs/storage-format.md): a header, and then records of one
-// size. Each has a checksum, so a record that a crash has torn costs only itself.
+// The index file of a pack of entries (docs/internals/storage-format.md): a header, and then
+// records of one size. Each has a checksum, so a record that a crash has torn costs only itself.
 
 #include <optional>
 #include <string>

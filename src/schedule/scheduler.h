@@ -320,7 +320,8 @@ struct SchedulerMetrics {
 };
 
 /// One node's part in the distributed execution of queries: coordinators, worker and combiner. A
-/// deterministic state machine without I/O or threads (docs/scheduling.md). Not thread-safe.
+/// deterministic state machine without I/O or threads (docs/internals/scheduling.md). Not
+/// thread-safe.
 ///
 /// After one or more inputs, and before it waits for more, the host calls flush().
 class Scheduler {

@@ -17,7 +17,7 @@
 namespace nearcut {
 
 /// The settings of a node's TOML file. A new key is a member here, a line in read_settings() in
-/// config.cc, and a row in docs/configuration.md.
+/// config.cc, and a row in docs/operations/configuration.md.
 struct NodeConfig {
   NodeId id;
   NodeRole role = NodeRole::storage;

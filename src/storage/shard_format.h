@@ -7,7 +7,7 @@
 #include "storage/shard_io.h"
 #include "storage/shard_metadata.h"
 
-// docs/storage-format.md specifies the bytes of a shard.
+// docs/internals/storage-format.md specifies the bytes of a shard.
 
 namespace nearcut {
 

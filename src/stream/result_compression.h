@@ -7,7 +7,7 @@
 
 namespace nearcut {
 
-/// The entropy coder of a compressed result buffer (docs/result-stream.md).
+/// The entropy coder of a compressed result buffer (docs/internals/result-stream.md).
 enum class ResultCodec : std::uint8_t { zstd, deflate };
 
 enum class CompressionEffort : std::uint8_t {

@@ -1,1 +1,1 @@
-"""Fault tests with real processes (docs/guarantees.md)."""
+"""Fault tests with real processes (docs/operations/guarantees.md)."""

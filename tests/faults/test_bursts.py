@@ -1,4 +1,4 @@
-"""Several nodes are lost for good under the workload, as many as docs/guarantees.md allows."""
+"""As many nodes as docs/operations/guarantees.md allows are lost for good under the workload."""
 
 import copy
 import json

@@ -12,6 +12,7 @@ from harness.testing.manual import (
     BLOCKS,
     DIAGRAMS,
     EXCLUDED_COMMANDS,
+    MANUAL_DIRECTORY,
     PAGES,
     Block,
     Examples,
@@ -64,9 +65,16 @@ def test_links_name_existing_files_and_headings(page):
         assert not anchor or anchor in list_anchors(target), name
 
 
-def test_readme_lists_every_page():
-    readme = PAGES[0].read_text()
-    assert [page.name for page in PAGES[1:] if f"(docs/{page.name}" not in readme] == []
+def test_index_lists_every_page():
+    index = (MANUAL_DIRECTORY / "README.md").read_text()
+    paths = [page.relative_to(MANUAL_DIRECTORY) for page in PAGES if page.name != "README.md"]
+    assert [path for path in paths if f"({path}" not in index] == []
+
+
+def test_page_names_are_unique():
+    """The marker `examples` names a page without its directory."""
+    names = [page.name for page in PAGES if page.name != "README.md"]
+    assert sorted(names) == sorted(set(names))
 
 
 @functools.cache

@@ -166,7 +166,7 @@ def test_recipe_averages_the_logarithm_of_positive_values(example_cluster, sourc
 
 
 def test_nodes_export_the_metrics_of_every_alert(shell, example_cluster):
-    page = (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text()
+    page = (REPOSITORY_DIRECTORY / "docs/operations/deployment.md").read_text()
     table = page.partition("| Alert on |")[2].partition("\n\n")[0]
     expected_names = set(re.findall(r"\b(?:nearcut|process)_\w+", table))
     assert "nearcut_missing_files" in expected_names

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/deployment.md with its inventory, on namespaces and with TLS."""
+"""Runs the commands of docs/operations/deployment.md on namespaces and with TLS."""
 
 import contextlib
 import json

@@ -34,7 +34,7 @@ struct ArchiveLoad {
 /// Returns the main job on `box`, regridded to `resolution` degrees.
 [[nodiscard]] JobShape make_archive_job(const ArchiveBox& box, double resolution);
 
-/// docs/simulation.md describes the figures. Returns a violation as ErrorCode::internal.
+/// docs/internals/simulation.md describes the figures. Returns a violation as ErrorCode::internal.
 [[nodiscard]] Result<Figures> measure_archive_load(const ArchiveLoad& load);
 
 /// Returns the mean figures of several seeds of each kind of load.

@@ -15,7 +15,7 @@ struct UnevenLoad {
   int timer_factor = 1;
 };
 
-/// docs/simulation.md describes the figures. Returns a violation as ErrorCode::internal.
+/// docs/internals/simulation.md describes the figures. Returns a violation as ErrorCode::internal.
 [[nodiscard]] Result<Figures> measure_uneven_load(const UnevenLoad& load);
 
 }  // namespace nearcut::simulation

@@ -26,7 +26,7 @@ struct ScenarioSize {
 /// Returns a violation as ErrorCode::internal.
 using PerformanceScenario = Result<Figures> (*)(const ScenarioSize&);
 
-/// docs/simulation.md describes the scenarios.
+/// docs/internals/simulation.md describes the scenarios.
 [[nodiscard]] const std::map<std::string, PerformanceScenario>& get_performance_scenarios();
 
 }  // namespace nearcut::simulation

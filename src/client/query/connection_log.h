@@ -10,7 +10,7 @@ namespace nearcut {
 class ConnectionLog {
  public:
   void add_response(const QueryTry& query_try);
-  /// `cause` is a name from docs/jobs.md.
+  /// `cause` is a name from docs/reference/jobs.md.
   void add_reconnection(std::string_view cause, const std::string& message);
 
   [[nodiscard]] Json get_statistics() const;

@@ -10,7 +10,7 @@
 namespace nearcut {
 
 /// Decides how many connections a partitioned job has, and which partition each requests from which
-/// gateway (docs/result-stream.md). Has no I/O and no clock; not thread-safe.
+/// gateway (docs/internals/result-stream.md). Has no I/O and no clock; not thread-safe.
 class PartitionTable {
  public:
   using Time = std::chrono::steady_clock::time_point;

@@ -14,7 +14,8 @@ namespace nearcut {
 inline constexpr double kMinPeriodSeconds = 0.9 * kSecondsPerDay;
 
 /// The only definition of the period that a time step stands for, and of the steps that a series
-/// lacks; see docs/time-analysis.md. It follows from the whole series, so no box changes it.
+/// lacks; see docs/reference/time-analysis.md. It follows from the whole series, so no box changes
+/// it.
 class Cadence {
  public:
   /// `series` outlives this object. Steps are numbered from `steps.begin` of it.

@@ -21,7 +21,7 @@ namespace nearcut {
 /// Returns the number of steps whose midpoint precedes `time_value`.
 [[nodiscard]] std::int64_t count_steps_before(const Axis& time, double time_value);
 
-/// Returns the duration of each input step in days, as docs/time-analysis.md defines it.
+/// Returns the duration of each input step in days, as docs/reference/time-analysis.md defines it.
 [[nodiscard]] Result<std::vector<double>> compute_step_durations(const FilterArguments& arguments);
 
 /// Reads a date or a pair of dates. A year may be written as a number.

@@ -1,9 +1,9 @@
 #pragma once
 
-// The canonical order of a reduction over time (docs/scheduling.md). The steps of one group in one
-// stored segment are a leaf, and are added in order of time. Leaves merge in the binary trie of
-// their segments' ordinals, so a group's bits do not depend on the query around it, or on how its
-// input is divided between tasks.
+// The canonical order of a reduction over time (docs/internals/scheduling.md). The steps of one
+// group in one stored segment are a leaf, and are added in order of time. Leaves merge in the
+// binary trie of their segments' ordinals, so a group's bits do not depend on the query around it,
+// or on how its input is divided between tasks.
 
 #include <cstdint>
 #include <functional>

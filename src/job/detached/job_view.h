@@ -1,6 +1,6 @@
 #pragma once
 
-// Detached jobs as users see them (docs/jobs.md).
+// Detached jobs as users see them (docs/reference/jobs.md).
 
 #include "job/detached/job_supervisor.h"
 

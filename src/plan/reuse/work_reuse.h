@@ -14,7 +14,7 @@ namespace nearcut {
 [[nodiscard]] bool can_reuse_work(const QueryPlan& plan, const Work& work);
 
 /// The stages of one unit of work, changed so that they take what they can from the store and
-/// leave what they compute there. The output has the same bits. See docs/reuse.md.
+/// leave what they compute there. The output has the same bits. See docs/reference/reuse.md.
 class WorkReuse {
  public:
   /// Requires can_reuse_work(). `stages` are the task stages of `plan`, or their fused form.

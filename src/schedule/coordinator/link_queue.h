@@ -15,7 +15,7 @@ namespace nearcut::schedule {
 class LinkAccount;
 
 /// Divides a saturated link between storage and compute nodes equally between users, by start-time
-/// fair queueing of the executions that load it (docs/admission.md). Each node has one.
+/// fair queueing of the executions that load it (docs/operations/admission.md). Each node has one.
 ///
 /// A tag counts bytes on a virtual clock. Gateways exchange their tags through the nodes that they
 /// ping, so the queue order holds across the cluster.

@@ -12,7 +12,8 @@
 
 // The decisions that the attributes of source files leave open or state wrongly. An absent field
 // leaves the decision to CF and to the conventions of sources/cf/conventions.h. The lint of
-// sources/lint stops an ingest where an absent field matters. See docs/source-metadata.md.
+// sources/lint stops an ingest where an absent field matters. See
+// docs/reference/source-metadata.md.
 
 namespace nearcut {
 

@@ -11,7 +11,7 @@
 #include "storage/codec/strip_decoder.h"
 
 // A chunk is divided into panels of whole strips, and each panel into two layers, of which each is
-// a frame. docs/chunk-codec.md specifies them.
+// a frame. docs/internals/chunk-codec.md specifies them.
 
 namespace nearcut {
 

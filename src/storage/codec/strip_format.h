@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 
-// The frames of the strip codec. docs/chunk-codec.md specifies them.
+// The frames of the strip codec. docs/internals/chunk-codec.md specifies them.
 
 namespace nearcut::strips {
 

@@ -1,4 +1,5 @@
-// Decompresses result buffers (docs/result-stream.md). Browsers provide DEFLATE, but not Zstandard.
+// Decompresses result buffers (docs/internals/result-stream.md).
+// Browsers provide DEFLATE, but not Zstandard.
 
 const BUFFER_HEADER_OFFSET = 8;
 const BUFFER_HEADER_BYTES = 144;

@@ -1,4 +1,4 @@
-// Runs a query and assembles its result stream (docs/result-stream.md) into arrays.
+// Runs a query and assembles its result stream (docs/internals/result-stream.md) into arrays.
 
 import { sendRequest } from "./api.js";
 import { decompressBuffer } from "./compressed_buffer.js";
