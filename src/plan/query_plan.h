@@ -17,6 +17,7 @@ namespace nearcut {
 
 using PinnedVersions = std::map<std::string, std::int64_t>;
 
+struct PlannedInput;
 struct QueryPlan;
 
 /// Catalog access for planning. An absent version is the latest. Every node that is given the same
@@ -89,6 +90,8 @@ struct QueryPlan {
   std::vector<std::shared_ptr<const Dataset>> datasets;
   /// The first is the query's dataset.
   std::vector<Source> sources;
+  /// The named inputs that `stages` join (plan/inputs/planned_input.h). The sizes below omit them.
+  std::vector<std::shared_ptr<const PlannedInput>> inputs;
   /// The first is `decode`. Placements are in the order storage, automatic, compute.
   std::vector<Stage> stages;
   /// Empty, or the last of `stages` as they run on a FusedSource, which replaces the others. The

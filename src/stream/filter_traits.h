@@ -33,6 +33,8 @@ struct FilterTraits {
   bool averages_values = false;
   /// An output cell depends on horizontally adjacent input cells.
   bool combines_cells = false;
+  /// It passes its input on unchanged, and adds columns with StreamVariable::is_joined.
+  bool joins_columns = false;
   /// It makes valid cells missing.
   bool removes_cells = false;
   /// It changes the units of the variables that it computes.

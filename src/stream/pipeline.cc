@@ -63,6 +63,9 @@ class Driver {
       : pipeline_(pipeline), source_(source), sink_(sink), yield_cpu_(std::move(yield_cpu)) {
     for (MeasuredFilter& measured : create_filters(pipeline)) {
       stages_.emplace_back(*this, stages_.size(), std::move(measured));
+      if (pipeline.connect_filter) {
+        pipeline.connect_filter(*stages_.back().filter);
+      }
       if (observer_ != nullptr) {
         observer_->add_stage_input(stages_.back());
       }

@@ -65,6 +65,8 @@ struct Pipeline {
   std::span<StageStatistics> statistics;
   /// If set, receives the state of the last stage, a mergeable reducer, before run() finalizes it.
   std::function<void(ByteSpan partial)> observe_partial;
+  /// If set, receives each filter of a run before its first unit of work.
+  std::function<void(Filter&)> connect_filter;
 
   /// Calls `visitor` for each region that a run requests from its source, in order. Planning uses
   /// stream/region_traversal.h instead.

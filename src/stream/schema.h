@@ -81,6 +81,12 @@ struct StreamVariable {
   ColumnId id = ColumnId::unassigned;
   ColumnRole role = ColumnRole::value;
   ColumnLineage lineage;
+  /// A coordinate or a variable of a named input. It has passed through no earlier filter, and
+  /// only the filter that mentions it receives it.
+  bool is_joined = false;
+  /// All cells of one time step and level have the same value and validity, as in a series. A
+  /// floating-point column then stores zeros of one byte, and its value is Column::offset.
+  bool is_uniform = false;
 };
 
 /// The largest storage unit that begins at an index. The planner splits work at these boundaries.
