@@ -25,7 +25,7 @@ from nearcut.query_values import (
 _REWRITE_POLL_SECONDS = 0.5
 # Each axis that only results have, and the axis that it replaces.
 RESULT_AXES = {
-    **dict.fromkeys(("month", "season", "calendar_day"), "time"),
+    **dict.fromkeys(("month", "season", "calendar_day", "lag"), "time"),
     **dict.fromkeys(("point", "region", "bin"), "lon"),
 }
 
@@ -50,7 +50,8 @@ class Dataset:
     ) -> Query:
         """Starts a query. An axis takes a pair or a slice of inclusive bounds, or one value.
 
-        A saved result may also have `month`, `season`, `calendar_day`, `point`, `region` or `bin`.
+        A saved result may also have `month`, `season`, `calendar_day`, `lag`, `point`, `region` or
+        `bin`.
         """
         if unknown_names := result_axes.keys() - RESULT_AXES.keys():
             raise TypeError(f"select() got an unexpected keyword argument {min(unknown_names)!r}")

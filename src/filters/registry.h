@@ -49,6 +49,8 @@ struct FilterArguments {
   /// The longitudes of the dataset, of which the input's are a range. Null if a filter changed
   /// them.
   const Axis* whole_longitudes = nullptr;
+  /// The levels of the dataset, among which are the input's. Null stands for the input's own axis.
+  const Axis* whole_levels = nullptr;
 };
 
 /// A null plan stands for a filter that would pass its input on unchanged.
@@ -88,6 +90,9 @@ struct LogicalFilter {
   /// Refuses defaults that leave open whether the filter applies to the operands of a later one.
   /// May be empty.
   std::function<Status(const Schema& input_schema, const LaterOperands&)> check_later_operands;
+  /// Returns the filter that takes the place of this one if its input is the pixels of a swath. May
+  /// be empty.
+  std::function<Result<LogicalFilter>()> make_pixel_filter;
 };
 
 struct FilterDefinition {

@@ -17,12 +17,16 @@ constexpr auto kKinds = std::to_array<KindEntry>({{"time", GridAxis::time},
                                                   {"month", GridAxis::time},
                                                   {"season", GridAxis::time},
                                                   {"calendar_day", GridAxis::time},
+                                                  {"lag", GridAxis::time},
                                                   {"level", GridAxis::level},
                                                   {"lat", GridAxis::lat},
                                                   {"lon", GridAxis::lon},
                                                   {"point", GridAxis::lon},
                                                   {"region", GridAxis::lon},
-                                                  {"bin", GridAxis::lon}});
+                                                  {"bin", GridAxis::lon},
+                                                  {"scan_line", GridAxis::lat},
+                                                  {"scan_pixel", GridAxis::lon},
+                                                  {"pixel", GridAxis::lon}});
 
 }  // namespace
 

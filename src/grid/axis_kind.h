@@ -16,6 +16,8 @@ enum class AxisKind : std::uint8_t {
   month,
   season,
   calendar_day,
+  /// The lags of a regression or correlation, in time steps.
+  lag,
   level,
   lat,
   lon,
@@ -24,12 +26,17 @@ enum class AxisKind : std::uint8_t {
   region,
   /// The intervals of a histogram.
   bin,
+  /// The stored rows and columns of a swath, which are no coordinates.
+  scan_line,
+  scan_pixel,
+  /// The pixels of a swath, in a result.
+  pixel,
 };
 
 /// The kinds that only filters create, and that a dataset has only if it holds a result.
-inline constexpr std::array kResultAxisKinds = {AxisKind::month,        AxisKind::season,
-                                                AxisKind::calendar_day, AxisKind::point,
-                                                AxisKind::region,       AxisKind::bin};
+inline constexpr std::array kResultAxisKinds = {
+    AxisKind::month, AxisKind::season, AxisKind::calendar_day, AxisKind::lag,
+    AxisKind::point, AxisKind::region, AxisKind::bin,          AxisKind::pixel};
 
 /// Names the calendar of an axis `calendar_day`, unless that is the standard one.
 inline constexpr const char* kPhaseCalendarAttribute = "source_calendar";
@@ -49,6 +56,10 @@ enum class GridAxis : std::uint8_t { time, level, lat, lon };
 
 [[nodiscard]] inline bool is_dimension_of_kind(const Axis& axis, AxisKind kind) {
   return axis.is_dimension && has_kind(axis, kind);
+}
+
+[[nodiscard]] inline bool is_swath(const Grid& grid) {
+  return has_kind(*grid.lat, AxisKind::scan_line);
 }
 
 /// Returns the axes in the order of GridAxis.

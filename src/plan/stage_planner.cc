@@ -98,7 +98,7 @@ Result<Stage> plan_stage(const BoundQuery& bound, const BoundFilter& filter, con
           {*stage.input_schema, resolve_dataset, normal_form, selection_form, filter.box,
            &time_series, filter.integrated_axes,
            extension != nullptr ? std::optional(extension->get_first_box_midpoint()) : std::nullopt,
-           whole_longitudes}));
+           whole_longitudes, bound.inputs.front().dataset->grid.level.get()}));
   if (plan) {
     std::vector<StreamVariable>& variables = plan->get_mutable_output_variables();
     NEARCUT_RETURN_IF_ERROR(check_variable_count(filter.name, variables.size()));

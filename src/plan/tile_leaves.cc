@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace nearcut {
 namespace {
@@ -84,12 +85,13 @@ class TileLeafPlan final : public FilterPlan {
         lon_edges_(std::move(lon_edges)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
-    const Region whole = reducer_->get_input_regions(output_region).front();
+    const std::vector<Region> parts = reducer_->get_input_regions(output_region);
+    const Region whole = std::accumulate(parts.begin(), parts.end(), parts.front(), extend_bounds);
     const std::vector<IndexRange> lon_ranges = list_ranges(lon_edges_, whole.lon);
     std::vector<Region> regions;
     for (const IndexRange lat : list_ranges(lat_edges_, whole.lat)) {
       for (const IndexRange lon : lon_ranges) {
-        regions.push_back({whole.time, whole.level_index, lat, lon});
+        regions.push_back(intersect_regions(whole, {whole.time, whole.level_index, lat, lon}));
       }
     }
     return regions;

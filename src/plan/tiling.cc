@@ -631,6 +631,22 @@ void discount_unread_chunks(QueryPlan& plan) {
   }
 }
 
+/// A partial holds one level, so no merge stage precedes a filter that reads several.
+std::size_t find_first_mergeable_index(const QueryPlan& plan) {
+  for (std::size_t index = plan.stages.size(); index-- > 0;) {
+    if (plan.stages[index].input_schema->grid.level->size() == 1) {
+      continue;
+    }
+    const std::vector<Region> regions =
+        plan.stages[index].plan->get_input_regions({{0, 1}, 0, {0, 1}, {0, 1}});
+    if (std::ranges::adjacent_find(regions, std::not_equal_to(), &Region::level_index) !=
+        regions.end()) {
+      return index + 1;
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 void set_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index) {
@@ -666,7 +682,7 @@ void choose_tiling(QueryPlan& plan) {
   constexpr double kLaterMergePenalty = 1.25;
   discount_unread_chunks(plan);
   std::optional<Candidate> best;
-  for (std::size_t index = 0; index <= plan.stages.size(); ++index) {
+  for (std::size_t index = find_first_mergeable_index(plan); index <= plan.stages.size(); ++index) {
     const bool is_stage = index < plan.stages.size();
     if (is_stage && !unwrap_tile_leaf_plan(plan.stages[index].plan)->get_merge_axes().any()) {
       continue;

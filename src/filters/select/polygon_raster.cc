@@ -43,6 +43,30 @@ class Rasterizer {
         lat_tolerance_(get_coordinate_tolerance(lat_)),
         lon_tolerance_(get_coordinate_tolerance(lon_)) {}
 
+  Result<std::vector<RowSpan>> find_spans(std::span<const Polygon> polygons) {
+    crossing_count_ = 0;
+    std::vector<IndexRange> cells;
+    for (const Polygon& polygon : polygons) {
+      std::vector<IndexRange> holes;
+      for (const Ring& ring : std::span(polygon).subspan(1)) {
+        NEARCUT_ASSIGN_OR_RETURN(const auto hole, find_ring_cells(ring, /*is_hole=*/true));
+        std::ranges::copy(hole, std::back_inserter(holes));
+      }
+      NEARCUT_ASSIGN_OR_RETURN(const auto outer,
+                               find_ring_cells(polygon.front(), /*is_hole=*/false));
+      std::ranges::copy(subtract_ranges(outer, unite_ranges(std::move(holes))),
+                        std::back_inserter(cells));
+    }
+    std::vector<RowSpan> spans;
+    for (const IndexRange range : unite_ranges(std::move(cells))) {
+      const auto begin = static_cast<std::int32_t>(range.begin % get_row_stride());
+      spans.push_back({static_cast<std::int32_t>(range.begin / get_row_stride()), begin,
+                       begin + static_cast<std::int32_t>(range.size())});
+    }
+    return spans;
+  }
+
+ private:
   [[nodiscard]] std::int64_t get_row_stride() const { return lon_.size() + 1; }
 
   /// Also scans just south and just north of each row, so that a cell on an edge is in an outer
@@ -69,7 +93,6 @@ class Rasterizer {
     return unite_ranges(std::move(cells));
   }
 
- private:
   Result<std::vector<IndexRange>> scan_ring(const Ring& ring, double lat_offset, double margin) {
     std::vector<std::pair<std::int64_t, double>> crossings;
     for (std::size_t index = 1; index < ring.size(); ++index) {
@@ -157,25 +180,22 @@ RowRanges unite_ranges(std::vector<IndexRange> ranges) {
 
 Result<std::vector<RowRanges>> rasterize_polygons(std::span<const Polygon> polygons,
                                                   const Grid& grid) {
-  Rasterizer rasterizer(grid);
-  std::vector<IndexRange> cells;
-  for (const Polygon& polygon : polygons) {
-    std::vector<IndexRange> holes;
-    for (const Ring& ring : std::span(polygon).subspan(1)) {
-      NEARCUT_ASSIGN_OR_RETURN(const auto hole, rasterizer.find_ring_cells(ring, /*is_hole=*/true));
-      std::ranges::copy(hole, std::back_inserter(holes));
-    }
-    NEARCUT_ASSIGN_OR_RETURN(const auto outer,
-                             rasterizer.find_ring_cells(polygon.front(), /*is_hole=*/false));
-    std::ranges::copy(subtract_ranges(outer, unite_ranges(std::move(holes))),
-                      std::back_inserter(cells));
-  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto spans, Rasterizer(grid).find_spans(polygons));
   std::vector<RowRanges> rows(grid.lat->size());
-  for (const IndexRange range : unite_ranges(std::move(cells))) {
-    const std::int64_t row = range.begin / rasterizer.get_row_stride();
-    rows[row].push_back(shift_range(range, -row * rasterizer.get_row_stride()));
+  for (const auto [row, begin, end] : spans) {
+    rows[row].push_back({begin, end});
   }
   return rows;
+}
+
+Status rasterize_regions(std::span<const std::vector<Polygon>> regions, const Grid& grid,
+                         const std::function<Status(std::span<const RowSpan>)>& visitor) {
+  Rasterizer rasterizer(grid);
+  for (const std::vector<Polygon>& polygons : regions) {
+    NEARCUT_ASSIGN_OR_RETURN(const auto spans, rasterizer.find_spans(polygons));
+    NEARCUT_RETURN_IF_ERROR(visitor(spans));
+  }
+  return {};
 }
 
 std::vector<RowRanges> find_overlapping_cells(std::span<const RowRanges> rows, const Grid& source,

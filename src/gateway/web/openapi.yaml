@@ -1018,9 +1018,11 @@ components:
             month: *bounds
             season: *bounds
             calendar_day: *bounds
+            lag: *bounds
             point: *bounds
             region: *bounds
             bin: *bounds
+            pixel: *bounds
         filters:
           type: array
           maxItems: 32

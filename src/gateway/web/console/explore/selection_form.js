@@ -10,6 +10,7 @@ const BOUND_LABELS = {
   month: ["First month", "Last month"],
   season: ["First season", "Last season"],
   calendar_day: ["First day", "Last day"],
+  lag: ["First lag", "Last lag"],
   level: ["First level", "Last level"],
   lat: ["South", "North"],
   lon: ["West", "East"],
