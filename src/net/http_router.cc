@@ -35,6 +35,10 @@ std::optional<PathParameters> match_path(std::string_view pattern, std::string_v
   return pattern.empty() && path.empty() ? std::optional(parameters) : std::nullopt;
 }
 
+bool is_route_method(const HttpRoute& route, std::string_view method) {
+  return route.method == method || (route.method == "GET" && method == "HEAD");
+}
+
 bool is_safe_method(std::string_view method) { return method == "GET" || method == "HEAD"; }
 
 /// OPeNDAP clients know only basic authentication, so the token may be its password. Browsers add
@@ -54,21 +58,22 @@ Result<std::string> extract_token(const HttpSession& session) {
                     "the request has no token; send the header 'Authorization: Bearer TOKEN'");
 }
 
-/// OPeNDAP clients never retry, so their requests wait until the user's request rate admits them.
-Result<User> authenticate_request(const Authenticator& authenticator, const HttpSession& session) {
+Result<User> authenticate_request(const HttpRoute& route, const Authenticator& authenticator,
+                                  const HttpSession& session) {
   constexpr std::chrono::milliseconds kRetryInterval{20};
   NEARCUT_ASSIGN_OR_RETURN(const std::string token, extract_token(session));
   Result<User> user = authenticator(token);
   while (!user && user.error().code == ErrorCode::resource_exhausted &&
-         session.get_path().starts_with("/opendap/") && session.is_client_connected()) {
+         route.options.is_throttled && session.is_client_connected()) {
     std::this_thread::sleep_for(kRetryInterval);
     user = authenticator(token);
   }
   return user;
 }
 
-Status authorize_request(Role role, const Authenticator& authenticator, HttpSession& session) {
-  Result<User> user = authenticate_request(authenticator, session);
+Status authorize_request(const HttpRoute& route, Role role, const Authenticator& authenticator,
+                         HttpSession& session) {
+  Result<User> user = authenticate_request(route, authenticator, session);
   if (!user) {
     if (user.error().code == ErrorCode::unauthenticated) {
       const bool offers_basic =
@@ -106,7 +111,8 @@ Status run_handler(const HttpRoute& route, HttpSession& session) {
 Status run_route(const HttpRoute& route, const Authenticator& authenticator, HttpSession& session) {
   try {
     if (route.required_role) {
-      NEARCUT_RETURN_IF_ERROR(authorize_request(*route.required_role, authenticator, session));
+      NEARCUT_RETURN_IF_ERROR(
+          authorize_request(route, *route.required_role, authenticator, session));
     }
     return run_handler(route, session);
   } catch (const std::exception& exception) {
@@ -125,7 +131,7 @@ Status dispatch_request(const std::vector<HttpRoute>& routes, const Authenticato
   std::vector<std::string> allowed_methods;
   for (const HttpRoute& route : routes) {
     if (auto parameters = match_path(route.pattern, session.get_path())) {
-      if (route.method == method || (route.method == "GET" && method == "HEAD")) {
+      if (is_route_method(route, method)) {
         session.set_path_parameters(*std::move(parameters));
         return run_route(route, authenticator, session);
       }
@@ -139,6 +145,19 @@ Status dispatch_request(const std::vector<HttpRoute>& routes, const Authenticato
   session.set_header("Allow", join_names(allowed_methods));
   return make_error(ErrorCode::invalid_argument, "path '{}' has no method {}; valid methods: {}",
                     session.get_path(), method, join_names(allowed_methods));
+}
+
+Status send_route_error(const std::vector<HttpRoute>& routes, Error error, HttpSession& session) {
+  for (const HttpRoute& route : routes) {
+    if (!route.options.send_error || !is_route_method(route, session.get_method())) {
+      continue;
+    }
+    if (auto parameters = match_path(route.pattern, session.get_path())) {
+      session.set_path_parameters(*std::move(parameters));
+      return route.options.send_error(session, error);
+    }
+  }
+  return tl::make_unexpected(std::move(error));
 }
 
 }  // namespace nearcut

@@ -47,9 +47,11 @@ class PooledHttpServer final : public HttpServer {
   }
 
   void add_route(std::string_view method, std::string_view pattern,
-                 std::optional<Role> required_role, HttpHandler handler) override {
-    routes_.push_back(
-        {{std::string(method), std::string(pattern), required_role}, std::move(handler)});
+                 std::optional<Role> required_role, HttpHandler handler,
+                 HttpRouteOptions options) override {
+    routes_.push_back({{std::string(method), std::string(pattern), required_role},
+                       std::move(handler),
+                       std::move(options)});
   }
 
   void start(Authenticator authenticator) override {
@@ -258,6 +260,9 @@ void PooledHttpServer::serve_client(Client& client) {
           return dispatch_request(routes_, authenticate, session);
         });
     failed_request_count_ += status ? 0 : 1;
+    if (!status) {
+      status = send_route_error(routes_, std::move(status).error(), session);
+    }
     if (!session.finish_exchange(std::move(status)) || !end_request(client)) {
       break;
     }

@@ -36,6 +36,14 @@ struct HttpRouteSummary {
   std::optional<Role> required_role;
 };
 
+/// Adapts a route to clients that are not written for this server.
+struct HttpRouteOptions {
+  /// Requests above the user's request rate wait instead of failing, for clients that never retry.
+  bool is_throttled = false;
+  /// Replaces the JSON response for any failure of a request, also one before the handler.
+  std::function<Status(HttpExchange&, const Error&)> send_error;
+};
+
 struct HttpServerOptions {
   Address listen_address;
   TlsContext tls;
@@ -68,7 +76,8 @@ class HttpServer {
   /// Adds a route before start(); the first match wins. In `pattern`, "{name}" matches one path
   /// segment and a final "{name...}" the rest of the path: "/v1/datasets/{dataset}".
   virtual void add_route(std::string_view method, std::string_view pattern,
-                         std::optional<Role> required_role, HttpHandler handler) = 0;
+                         std::optional<Role> required_role, HttpHandler handler,
+                         HttpRouteOptions options = {}) = 0;
 
   virtual void start(Authenticator authenticator) = 0;
 

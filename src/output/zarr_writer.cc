@@ -10,21 +10,12 @@
 
 #include "output/file_conventions.h"
 #include "output/output_chunks.h"
+#include "output/zarr_metadata.h"
 
 namespace nearcut {
 namespace {
 
-constexpr int kZarrFormat = 2;
-constexpr const char* kConsolidatedMetadataKey = ".zmetadata";
-
 using Shape = std::vector<std::int64_t>;
-
-std::string get_type_string(DataType type) {
-  return visit_data_type(type, []<typename T>(T) {
-    const char kind = std::is_floating_point_v<T> ? 'f' : (std::is_signed_v<T> ? 'i' : 'u');
-    return fmt::format("{}{}{}", sizeof(T) == 1 ? '|' : '<', kind, sizeof(T));
-  });
-}
 
 std::string get_chunk_key(const ResultVariable& variable, const Shape& position) {
   std::string key = fmt::format("{}/{}", variable.name, position.empty() ? 0 : position.front());
@@ -41,8 +32,7 @@ class ZarrWriter final : public ResultWriter {
 
   Status create_store(bool is_compressed) {
     const std::optional<ResultVariable> mapping = extract_grid_mapping(description_);
-    Json metadata = {{".zgroup", {{"zarr_format", kZarrFormat}}},
-                     {".zattrs", convert_attributes_to_json(description_.attributes)}};
+    Json metadata = describe_zarr_group(description_.attributes);
     NEARCUT_RETURN_IF_ERROR(create_directory(""));
     for (const ResultCoordinate& coordinate : description_.coordinates) {
       NEARCUT_RETURN_IF_ERROR(add_coordinate(coordinate, metadata));
@@ -66,7 +56,7 @@ class ZarrWriter final : public ResultWriter {
     for (const auto& [key, document] : metadata.items()) {
       NEARCUT_RETURN_IF_ERROR(write_key(key, as_byte_span(format_json(document, 2))));
     }
-    const Json consolidated = {{"zarr_consolidated_format", 1}, {"metadata", std::move(metadata)}};
+    const Json consolidated = consolidate_zarr_metadata(std::move(metadata));
     return write_key(kConsolidatedMetadataKey, as_byte_span(format_json(consolidated, 2)));
   }
 
@@ -133,14 +123,7 @@ class ZarrWriter final : public ResultWriter {
 
   Status add_array(const ResultVariable& variable, const Shape& shape, const Shape& chunk_shape,
                    const Json& fill_value, Json& metadata) {
-    metadata[variable.name + "/.zarray"] = {
-        {"zarr_format", kZarrFormat}, {"shape", shape},
-        {"chunks", chunk_shape},      {"dtype", get_type_string(variable.type)},
-        {"fill_value", fill_value},   {"order", "C"},
-        {"compressor", nullptr},      {"filters", nullptr}};
-    Json attributes = convert_attributes_to_json(variable.attributes);
-    attributes["_ARRAY_DIMENSIONS"] = variable.dimensions;
-    metadata[variable.name + "/.zattrs"] = std::move(attributes);
+    add_zarr_array(variable, shape, chunk_shape, fill_value, metadata);
     return create_directory(variable.name);
   }
 
@@ -157,14 +140,9 @@ class ZarrWriter final : public ResultWriter {
   Status add_data_variable(std::size_t variable_index, Json& metadata) {
     const ResultVariable& variable = description_.variables[variable_index];
     const OutputChunks chunks = get_output_chunks(description_, variable_index);
-    Json fill_value;
-    if (variable.fill_value) {
-      fill_value = *variable.fill_value;
-    } else if (is_floating_point(variable.type)) {
-      fill_value = "NaN";
-    }
     return add_array(variable, select_dimensions(chunks.array_shape),
-                     select_dimensions(chunks.chunk_shape), fill_value, metadata);
+                     select_dimensions(chunks.chunk_shape), get_zarr_fill_value(variable),
+                     metadata);
   }
 
   Status create_directory(const std::string& key) {

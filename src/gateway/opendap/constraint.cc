@@ -11,7 +11,8 @@ namespace nearcut {
 namespace {
 
 /// Parses "INDEX", "FIRST:LAST" or "FIRST:STRIDE:LAST".
-Result<DapSlice> parse_slice(std::string_view text, std::string_view dimension, std::int64_t size) {
+Result<IndexSlice> parse_slice(std::string_view text, std::string_view dimension,
+                               std::int64_t size) {
   std::vector<std::int64_t> numbers;
   for (const auto part : std::views::split(text, ':')) {
     NEARCUT_ASSIGN_OR_RETURN(
@@ -27,7 +28,7 @@ Result<DapSlice> parse_slice(std::string_view text, std::string_view dimension, 
                       text, dimension, size - 1);
   }
   const std::int64_t count = (numbers.back() - numbers.front()) / stride + 1;
-  return DapSlice{numbers.front(), count == 1 ? 1 : stride, count};
+  return IndexSlice{numbers.front(), count == 1 ? 1 : stride, count};
 }
 
 /// Dimensions after the last bracket of `text` stay whole.
@@ -52,7 +53,7 @@ Result<DapArray> apply_hyperslab(DapArray array, std::string_view text) {
 
 std::uint64_t DapArray::get_element_count() const {
   double element_count = 1;
-  for (const DapSlice& slice : slices) {
+  for (const IndexSlice& slice : slices) {
     element_count *= static_cast<double>(slice.count);
   }
   return static_cast<std::uint64_t>(std::min(element_count, 0x1p53));

@@ -5,28 +5,17 @@
 #include <string_view>
 #include <vector>
 
+#include "gateway/dataset_arrays.h"
 #include "result/description.h"
 
 namespace nearcut {
-
-/// The indices first, first + stride, ... of one dimension.
-struct DapSlice {
-  std::int64_t first = 0;
-  std::int64_t stride = 1;
-  std::int64_t count = 1;
-
-  [[nodiscard]] std::int64_t get_index(std::int64_t position) const {
-    return first + position * stride;
-  }
-  bool operator==(const DapSlice&) const = default;
-};
 
 /// A hyperslab of a variable. It refers to a ResultDescription, which must outlive it.
 struct DapArray {
   const ResultVariable* variable = nullptr;
   /// Null for a data variable.
   const ResultCoordinate* coordinate = nullptr;
-  std::vector<DapSlice> slices;
+  std::vector<IndexSlice> slices;
 
   /// Saturates at 2^53.
   [[nodiscard]] std::uint64_t get_element_count() const;

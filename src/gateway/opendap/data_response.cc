@@ -1,14 +1,10 @@
 #include "gateway/opendap/data_response.h"
 
-#include <nlohmann/json.hpp>
-
 #include "gateway/file_response.h"
 #include "gateway/opendap/client_session.h"
 #include "gateway/opendap/documents.h"
 #include "gateway/opendap/xdr.h"
 #include "gateway/stored_body.h"
-#include "grid/axis_kind.h"
-#include "grid/date_text.h"
 
 namespace nearcut {
 namespace {
@@ -31,8 +27,9 @@ std::string format_data_header(const Dataset& dataset, const std::vector<DapArra
 /// A coordinate has an optional axis dimension and an optional bounds dimension.
 Status write_coordinate(const File& file, std::uint64_t offset, const DapArray& array) {
   const bool is_bounds = array.coordinate->is_bounds;
-  const DapSlice rows = array.slices.size() > (is_bounds ? 1 : 0) ? array.slices[0] : DapSlice{};
-  const DapSlice columns = is_bounds ? array.slices.back() : DapSlice{};
+  const IndexSlice rows =
+      array.slices.size() > (is_bounds ? 1 : 0) ? array.slices[0] : IndexSlice{};
+  const IndexSlice columns = is_bounds ? array.slices.back() : IndexSlice{};
   return visit_data_type(array.variable->type, [&]<typename T>(T) {
     std::vector<XdrWord<T>> words;
     for (std::int64_t row = 0; row < rows.count; ++row) {
@@ -43,34 +40,6 @@ Status write_coordinate(const File& file, std::uint64_t offset, const DapArray& 
     }
     return file.write_at(offset, std::as_bytes(std::span(words)));
   });
-}
-
-std::string format_hyperslab_query(const Dataset& dataset, const DapArray& array) {
-  const Grid& grid = dataset.grid;
-  Json query = {{"dataset", dataset.name},
-                {"version", dataset.version},
-                {"variables", Json::array({array.variable->name})}};
-  Json stride_filter = {{"name", "stride"}};
-  auto slice = array.slices.begin();
-  for (const auto& axis : {grid.time, grid.level, grid.lat, grid.lon}) {
-    if (!axis->is_dimension) {
-      continue;
-    }
-    for (const std::int64_t index : {slice->first, slice->get_index(slice->count - 1)}) {
-      const double value = axis->values[index];
-      query["box"][axis->name].push_back(has_kind(*axis, AxisKind::time)
-                                             ? Json(format_time_bound(grid.calendar, value))
-                                             : Json(value));
-    }
-    if (slice->stride > 1) {
-      stride_filter[axis == grid.time ? "time" : axis->name] = slice->stride;
-    }
-    ++slice;
-  }
-  if (stride_filter.size() > 1) {
-    query["filters"].push_back(stride_filter);
-  }
-  return format_json(query);
 }
 
 std::uint64_t get_array_bytes(const DapArray& array) {
@@ -90,8 +59,8 @@ Status add_array(const Dataset& dataset, const DapArray& array, std::uint64_t of
   if (array.coordinate != nullptr) {
     return write_coordinate(response.file, offset, array);
   }
-  response.reads.push_back({format_hyperslab_query(dataset, array), dataset.uuid,
-                            array.get_element_count(), offset, end_offset});
+  response.reads.push_back({format_hyperslab_query(dataset, array.variable->name, array.slices),
+                            dataset.uuid, array.get_element_count(), offset, end_offset});
   return {};
 }
 
@@ -103,11 +72,7 @@ class ArraySink final : public ResultSink {
 
   Status accept_plan(const QueryPlan& plan,
                      std::function<Status()> /*check_interruption*/) override {
-    const Dataset& dataset = *plan.datasets.front();
-    if (dataset.uuid != read_.dataset_uuid) {
-      return make_error(ErrorCode::not_found, "dataset '{}' was replaced", dataset.name);
-    }
-    return {};
+    return check_planned_dataset(plan, read_.dataset_uuid);
   }
 
   Status accept_description(ResultDescription description) override {

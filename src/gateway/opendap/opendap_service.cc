@@ -1,18 +1,17 @@
 #include "gateway/opendap/opendap_service.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "disk/disk_usage.h"
 #include "executor/capacity.h"
+#include "gateway/dataset_arrays.h"
 #include "gateway/opendap/client_session.h"
 #include "gateway/opendap/data_response.h"
 #include "gateway/opendap/documents.h"
 #include "gateway/reserved_version.h"
 #include "gateway/routes.h"
 #include "gateway/stored_body.h"
-#include "plan/query.h"
 #include "service/path_parameters.h"
 
 namespace nearcut {
@@ -47,31 +46,6 @@ std::vector<DapArray> list_served_arrays(const ResultDescription& description) {
   return arrays;
 }
 
-/// A dataset can have more variables than one query.
-Result<ResultDescription> describe_all_variables(const std::shared_ptr<const Dataset>& dataset) {
-  const PlanCatalog catalog{[&](const auto&...) { return dataset; }};
-  const std::size_t variable_count = dataset->variables.size();
-  ResultDescription description;
-  for (std::size_t begin = 0; begin < variable_count; begin += kMaxVariableCount) {
-    Json query = {{"dataset", "resolved"}};
-    for (std::size_t index = begin; index < std::min(begin + kMaxVariableCount, variable_count);
-         ++index) {
-      query["variables"].push_back(dataset->variables[index].name);
-    }
-    NEARCUT_ASSIGN_OR_RETURN(const auto plan, plan_query(format_json(query), catalog));
-    const Tiling& tiling = plan->result_tiling;
-    NEARCUT_ASSIGN_OR_RETURN(ResultDescription part,
-                             describe_result({}, plan->result_schema, tiling.time_edges,
-                                             tiling.lat_edges, tiling.lon_edges));
-    if (begin == 0) {
-      description = std::move(part);
-    } else {
-      std::ranges::move(part.variables, std::back_inserter(description.variables));
-    }
-  }
-  return description;
-}
-
 Status send_dap_failure(HttpExchange& exchange, const QueryFailure& failure) {
   set_retry_header(exchange, failure);
   exchange.set_header("Content-Description", "dods_error");
@@ -89,7 +63,8 @@ class OpendapService final : public Service {
  private:
   void add_route(std::string_view pattern, bool has_version) {
     gateway_.context.http_server.add_route(
-        "GET", pattern, Role::read, [this, has_version](HttpExchange& exchange) {
+        "GET", pattern, Role::read,
+        [this, has_version](HttpExchange& exchange) {
           const auto start_time = std::chrono::steady_clock::now();
           exchange.set_header("XDODS-Server", "dods/3.2");
           exchange.set_header("XDAP", "2.0");
@@ -101,7 +76,8 @@ class OpendapService final : public Service {
           // burst to the user's other clients.
           std::this_thread::sleep_until(start_time + get_request_interval(exchange.get_user()));
           return status;
-        });
+        },
+        {.is_throttled = true});
   }
 
   std::chrono::nanoseconds get_request_interval(const User& user) const {
@@ -216,19 +192,13 @@ class OpendapService final : public Service {
         view->dataset,
         load_reserved_version(data_.get_version_resolver(), record, exchange, estimate_bytes));
     NEARCUT_RETURN_IF_ERROR(session.check_dataset(*view->dataset));
-    NEARCUT_ASSIGN_OR_RETURN(view->description, describe_all_variables(view->dataset));
+    NEARCUT_ASSIGN_OR_RETURN(view->description, describe_whole_dataset(view->dataset));
     for (ResultVariable& variable : view->description.variables) {
       if (const DataType type = get_served_type(variable); type != variable.type) {
         variable.type = type;
         variable.fill_value.reset();
       }
     }
-    Attributes& attributes = view->description.attributes;
-    std::erase_if(attributes, [](const auto& entry) { return entry.first != "Conventions"; });
-    attributes["nearcut_dataset"] = view->dataset->name;
-    attributes["nearcut_dataset_version"] =
-        std::vector{static_cast<double>(view->dataset->version)};
-    attributes.insert(view->dataset->attributes.begin(), view->dataset->attributes.end());
     view->all_arrays = list_served_arrays(view->description);
     NEARCUT_ASSIGN_OR_RETURN(
         view->selected_arrays,
