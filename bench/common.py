@@ -4,10 +4,12 @@ import argparse
 import datetime
 import json
 import os
+import statistics
 import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 from harness.cluster import Cluster, JsonObject
 
@@ -88,6 +90,16 @@ def measure_seconds(function: Callable[[], object]) -> float:
     start_time = time.perf_counter()
     function()
     return time.perf_counter() - start_time
+
+
+def time_runs(compute: Callable[[], Any]) -> tuple[float, Any]:
+    """Returns the median seconds of five runs, or of those that start within 2 s, and a result."""
+    seconds: list[float] = []
+    while len(seconds) < 5 and sum(seconds) < 2:
+        start = time.perf_counter()
+        result = compute()
+        seconds.append(time.perf_counter() - start)
+    return statistics.median(seconds), result
 
 
 def list_shard_files(cluster: Cluster) -> list[Path]:

@@ -1,16 +1,14 @@
 """Each operation beside its usual xarray + Dask + flox form, on the same cores and packed values.
 
 Both sides read Blosc LZ4 from the page cache and end with the answer in this process's memory. The
-peer uses Dask's threads, and opening its store is not timed. Every answer is compared.
+peer uses Dask's threads, and opening its store is not timed. Every answer is compared. The part
+`studies` has whole studies, whose peer reads uncompressed Zarr with threads or processes.
 """
 
-import statistics
 import tempfile
-import time
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import xarray as xr
@@ -24,10 +22,12 @@ from bench.common import (
     generate_dataset,
     log_progress,
     print_figures,
+    time_runs,
 )
 from bench.operation_pairs import DEPTHS, OPERATION_PAIRS, TARGET_GRID
 from bench.scenarios.ingest import PACKINGS, measure_ingest
 from bench.scenarios.registered_filters import measure_registered_filters
+from bench.studies.runner import STUDIES, measure_studies
 from harness.cluster import Cluster, JsonObject, start_cluster
 from harness.reference import assert_values_match
 from harness.source_files import write_source_file
@@ -39,17 +39,7 @@ RESOLUTIONS_BY_SIZE = {"20MB": 3, "200MB": 1, "2GB": 0.3}
 GROWTH_INPUTS = {"base": (1096, 1.5), "longer": (10958, 1.5), "finer": (1096, 0.5)}
 PEER_CHUNK_CELL_COUNT = 12_000_000
 MAX_KELVIN = 310
-PARTS = ("peers", "growth", "ingest", "registered")
-
-
-def time_runs(compute: Callable[[], Any]) -> tuple[float, Any]:
-    """Returns the median seconds of five runs, or of those that start within 2 s, and a result."""
-    seconds: list[float] = []
-    while len(seconds) < 5 and sum(seconds) < 2:
-        start = time.perf_counter()
-        result = compute()
-        seconds.append(time.perf_counter() - start)
-    return statistics.median(seconds), result
+PARTS = ("peers", "studies", "growth", "ingest", "registered")
 
 
 def download_packed(
@@ -176,6 +166,8 @@ def main() -> None:
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS)
     parser.add_argument("--operations", nargs="+", choices=OPERATION_PAIRS, default=OPERATION_PAIRS)
     parser.add_argument("--sizes", nargs="+", choices=RESOLUTIONS_BY_SIZE, default=["20MB", "2GB"])
+    parser.add_argument("--studies", nargs="+", choices=STUDIES, default=STUDIES)
+    parser.add_argument("--scales", nargs="+", type=float, default=[1, 10], help="of the studies")
     arguments = parser.parse_args()
     warnings.simplefilter("ignore", RuntimeWarning)  # NumPy warns about every cell on land.
     figures: JsonObject = {}
@@ -190,6 +182,10 @@ def main() -> None:
             )
             key = "min_speedup" if size == "2GB" else f"min_speedup_{size.lower()}"
             figures[key] = min(entry["speedup"] for entry in figures[size].values())
+        if "studies" in arguments.parts:
+            figures |= measure_studies(
+                cluster, client, arguments.studies, arguments.scales, arguments.seed
+            )
         if "growth" in arguments.parts:
             figures |= measure_growth(cluster, client, arguments.operations, arguments.seed)
         figures["peak_node_mebibytes"] = max(cluster.get_peak_memory().values()) / 2**20

@@ -1,0 +1,1 @@
+"""Whole studies, each as a nearcut query and in tuned xarray with Dask."""
