@@ -8,6 +8,7 @@
 #include "base/mix_bits.h"
 #include "filters/sandbox/process.h"
 #include "grid/axis_kind.h"
+#include "grid/swath/granule_page.h"
 #include "net/http_exchange.h"
 #include "schedule/scheduler_context.h"
 #include "service/memory.h"
@@ -302,12 +303,12 @@ std::size_t estimate_summary_memory_bytes(const Dataset& dataset) {
 
 std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {
   // The factor 2 covers the heap allocation of each element.
-  std::size_t byte_count = get_axis_bytes(dataset.grid) +
-                           get_attribute_bytes(dataset.attributes, kStoredCosts) +
-                           2 * sizeof(TimeExtent) * dataset.extents.size() +
-                           2 * sizeof(VersionStamp) * dataset.version_stamps.size() +
-                           sizeof(std::uint64_t) * dataset.step_ids.size() +
-                           (dataset.provenance ? dataset.provenance->query_text.size() : 0);
+  std::size_t byte_count =
+      get_axis_bytes(dataset.grid) + get_attribute_bytes(dataset.attributes, kStoredCosts) +
+      2 * sizeof(TimeExtent) * dataset.extents.size() +
+      2 * sizeof(VersionStamp) * dataset.version_stamps.size() +
+      sizeof(std::uint64_t) * dataset.step_ids.size() + estimate_page_memory_bytes(dataset) +
+      (dataset.provenance ? dataset.provenance->query_text.size() : 0);
   for (const DatasetVariable& variable : dataset.variables) {
     byte_count +=
         get_variable_bytes(variable.attributes) + 2 * sizeof(Packing) * variable.packings.size();

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -102,6 +103,8 @@ struct VersionStamp {
   bool operator==(const VersionStamp&) const = default;
 };
 
+struct GranulePage;
+
 /// One immutable version of a dataset.
 struct Dataset {
   std::string name;
@@ -130,6 +133,8 @@ struct Dataset {
   std::optional<Provenance> provenance;
   /// For the first steps of `grid.time`, or none. See grid/step_ids.h.
   std::vector<std::uint64_t> step_ids;
+  /// One per step of `grid.time` if the dataset is a swath. See grid/swath/granule_page.h.
+  std::vector<std::shared_ptr<const GranulePage>> granule_pages;
 };
 
 [[nodiscard]] inline bool has_translated_extents(const Dataset& dataset) {

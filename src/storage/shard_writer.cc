@@ -150,15 +150,27 @@ Status ShardWriter::add_cells(const Region& region, const CellView& cells,
   return {};
 }
 
-Status ShardWriter::add_chunk(const ChunkPosition& position, const Region& cells, CellView values,
-                              const CellView& quality) {
-  const ShardDescriptor& descriptor = get_descriptor();
+Result<std::int64_t> ShardWriter::begin_chunk(const ChunkPosition& position) {
   const std::int64_t chunk_index = metadata_.grid.get_stored_index(position);
   if (is_chunk_added_[chunk_index]) {
     return make_error(ErrorCode::already_exists, "chunk {},{},{} of shard [{}] was added twice",
-                      position.time, position.lat, position.lon, format_shard_key(descriptor.key));
+                      position.time, position.lat, position.lon,
+                      format_shard_key(get_descriptor().key));
   }
   is_chunk_added_[chunk_index] = true;
+  return chunk_index;
+}
+
+Status ShardWriter::add_constant_chunk(const ChunkPosition& position, ValueBits bits) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t chunk_index, begin_chunk(position));
+  metadata_.set_record(chunk_index, {{/*is_constant=*/true, bits, bits, bits, bits}, bits});
+  return {};
+}
+
+Status ShardWriter::add_chunk(const ChunkPosition& position, const Region& cells, CellView values,
+                              const CellView& quality) {
+  const ShardDescriptor& descriptor = get_descriptor();
+  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t chunk_index, begin_chunk(position));
   const std::size_t element_bytes = get_element_bytes(descriptor.type);
   Block dense_values;
   if (!is_dense(values, cells)) {

@@ -43,6 +43,9 @@ class ShardWriter {
   [[nodiscard]] Status add_cells(const Region& region, const CellView& cells,
                                  const CellView& quality = {});
 
+  /// Gives all cells of one chunk the stored value `bits`. Requires a shard without layers.
+  [[nodiscard]] Status add_constant_chunk(const ChunkPosition& position, ValueBits bits);
+
   /// Writes the shard, and returns its size. Returns ErrorCode::failed_precondition if a chunk has
   /// not been added.
   [[nodiscard]] Result<std::uint64_t> finish();
@@ -51,6 +54,8 @@ class ShardWriter {
   ShardWriter(ShardDescriptor descriptor, ShardOutput output, ShardSpool spool,
               std::optional<LayerRule> layer_rule);
 
+  /// Returns the stored index of a chunk, unless it has been added before.
+  [[nodiscard]] Result<std::int64_t> begin_chunk(const ChunkPosition& position);
   /// The views start at `cells`, which are those of one chunk within the shard.
   [[nodiscard]] Status add_chunk(const ChunkPosition& position, const Region& cells,
                                  CellView values, const CellView& quality);

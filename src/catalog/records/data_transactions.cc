@@ -6,6 +6,7 @@
 #include "catalog/records/saved_datasets.h"
 #include "catalog/records/stored_bytes.h"
 #include "grid/axis_kind.h"
+#include "grid/swath/granule_page.h"
 #include "grid/time_segments.h"
 
 namespace nearcut {
@@ -21,16 +22,28 @@ ExtentRecord convert_to_record(const TimeExtent& extent) {
   return record;
 }
 
+/// Of a swath, counts only the pixels of the steps that are not omitted.
+std::uint64_t count_uncompressed_bytes(const Dataset& dataset) {
+  const Grid& grid = dataset.grid;
+  const std::uint64_t cell_count =
+      is_swath(dataset)
+          ? count_swath_pixels(dataset)
+          : get_step_count(dataset) * grid.level->size() * grid.lat->size() * grid.lon->size();
+  std::uint64_t byte_count = 0;
+  for (const DatasetVariable& variable : dataset.variables) {
+    byte_count += cell_count * get_element_bytes(variable.stored_type);
+  }
+  return byte_count;
+}
+
 void summarize_dataset(const Dataset& dataset, VersionRecord& version) {
   version.set_name(dataset.name);
   version.set_uuid(dataset.uuid);
   version.set_version(dataset.version);
   const Grid& grid = dataset.grid;
-  std::uint64_t cell_count = 1;
   for (const auto& axis : {grid.time, grid.level, grid.lat, grid.lon}) {
     const std::int64_t size = axis == grid.time ? get_step_count(dataset) : axis->size();
-    version.add_shape(axis->is_dimension ? size : 0);
-    cell_count *= size;
+    version.add_shape(axis->is_dimension && (axis == grid.time || !is_swath(dataset)) ? size : 0);
     if (!has_kind(*grid.time, AxisKind::time) || !has_kind(*grid.lon, AxisKind::lon)) {
       version.add_axis_names(axis->name);
     }
@@ -41,9 +54,8 @@ void summarize_dataset(const Dataset& dataset, VersionRecord& version) {
   }
   for (const DatasetVariable& variable : dataset.variables) {
     version.add_variable_names(variable.name);
-    version.set_uncompressed_bytes(version.uncompressed_bytes() +
-                                   cell_count * get_element_bytes(variable.stored_type));
   }
+  version.set_uncompressed_bytes(count_uncompressed_bytes(dataset));
 }
 
 /// `base` has the pages of the steps that `dataset` omits.
@@ -127,6 +139,11 @@ IngestPlan plan_change_attempt(const VersionRecord& base_record, const Dataset& 
   SplicedDataset spliced = splice_dataset(base, change, generation);
   spliced.dataset.version = base_record.version() + 1;
   IngestPlan plan = plan_version(spliced.dataset, {spliced.upload_time, generation}, base_record);
+  if (is_swath(base) && base.omitted_step_count > 0) {
+    plan.record.mutable_version()->set_uncompressed_bytes(
+        base_record.uncompressed_bytes() + count_uncompressed_bytes(spliced.dataset) -
+        count_uncompressed_bytes(base));
+  }
   IngestRecord::Change& record = *plan.record.mutable_change();
   record.set_first_time_index(spliced.first_time_index);
   record.set_discards_data(spliced.discards_data);

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "catalog/records/dataset.pb.h"
 #include "catalog/records/dataset_validation.h"
+#include "catalog/records/granule_page_codec.h"
 #include "grid/metadata_corrections.h"
 #include "grid/name_conventions.h"
 #include "grid/step_ids.h"
@@ -15,9 +16,9 @@ namespace stored = dataset_proto;
 using StoredAttributes = google::protobuf::RepeatedPtrField<stored::Attribute>;
 using StoredNumbers = google::protobuf::RepeatedField<double>;
 
-/// Version 2 adds the translation of extents, and version 3 the meaning of variables and the
-/// provenance.
-constexpr std::uint32_t kFormatVersion = 3;
+/// Version 2 adds the translation of extents, version 3 the meaning of variables and the
+/// provenance, and version 4 other grids than those of latitudes and longitudes.
+constexpr std::uint32_t kFormatVersion = 4;
 constexpr std::uint32_t kFirstVersionWithMeaning = 3;
 constexpr std::uint32_t kCorrectionVersion = 1;
 /// Keeps time indices far from overflow.
@@ -284,6 +285,9 @@ std::string encode_page(const Dataset& dataset, IndexRange time) {
       page.mutable_step_ids()->Resize(static_cast<int>(step - time.begin), 0);
       page.add_step_ids(step_id);
     }
+    if (step - dataset.omitted_step_count < std::ssize(dataset.granule_pages)) {
+      encode_granule_page(get_granule_page(dataset, step), *page.add_granule_pages());
+    }
   }
   if (time.end >= get_step_count(dataset) && !dataset.extents.empty()) {
     page.set_truncated_step_count(
@@ -321,6 +325,10 @@ Status append_page(stored::TimePage page, Dataset& dataset, Axis& time) {
                        dataset);
   }
   append_cells(page.cells(), time);
+  for (const stored::GranulePage& granule_page : page.granule_pages()) {
+    dataset.granule_pages.push_back(
+        std::make_shared<const GranulePage>(decode_granule_page(granule_page)));
+  }
   for (const stored::ExtentStart& extent : page.extents()) {
     NEARCUT_RETURN_IF_ERROR(append_extent(extent, dataset));
   }

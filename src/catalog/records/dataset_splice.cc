@@ -302,6 +302,12 @@ class Splicer {
     } else {
       append_axis_cell(*base_.grid.time, *step.base_index - base_.omitted_step_count, time);
     }
+    if (!base_.granule_pages.empty()) {
+      const Dataset& origin = step.is_uploaded() ? source_ : base_;
+      const std::int64_t index = step.is_uploaded() ? *step.source_index : *step.base_index;
+      result_.dataset.granule_pages.push_back(
+          origin.granule_pages[index - origin.omitted_step_count]);
+    }
     for (std::size_t index = 0; index < base_.variables.size(); ++index) {
       std::vector<Packing>& packings = result_.dataset.variables[index].packings;
       if (step.is_uploaded() && find_stored_type(source_, source_.extents.back(), index)) {
@@ -386,7 +392,7 @@ class Splicer {
 }  // namespace
 
 bool can_splice_suffix(const Dataset& suffix, const DatasetChange& change) {
-  return change.source && !change.source->provenance &&
+  return change.source && !change.source->provenance && change.removed_steps.empty() &&
          have_same_types(suffix.variables, change.source->variables) &&
          suffix.grid.time->values.back() <
              get_time_value(*change.source, change.source->extents.back().time.begin);
@@ -444,6 +450,8 @@ void truncate_dataset(Dataset& dataset, std::int64_t step_count) {
                 [&](const VersionStamp& stamp) { return stamp.step_count > step_count; });
   dataset.step_ids.resize(
       std::min(std::ssize(dataset.step_ids), step_count - dataset.omitted_step_count));
+  dataset.granule_pages.resize(
+      std::min(std::ssize(dataset.granule_pages), step_count - dataset.omitted_step_count));
   dataset.grid.time = std::make_shared<Axis>(
       truncate_axis(*dataset.grid.time, step_count - dataset.omitted_step_count));
 }

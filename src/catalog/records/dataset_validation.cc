@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "grid/axis_kind.h"
+#include "grid/swath/granule_page.h"
 #include "grid/time_segments.h"
 #include "grid/type_widening.h"
 #include "grid/units.h"
@@ -217,7 +218,7 @@ Status validate_removal(const Dataset& base, const DatasetChange& change) {
     remaining.begin = steps.end;
     removed_count += steps.size();
   }
-  if (removed_count == remaining.end) {
+  if (removed_count == remaining.end && !(change.source && is_swath(base))) {
     return make_error(ErrorCode::invalid_argument,
                       "this would remove every time step of dataset '{0}'; to do that, run "
                       "`nearcut dataset delete {0}`",
@@ -280,7 +281,10 @@ std::string_view find_absent_contents(const Dataset& existing, const Dataset& re
     return "axes";
   }
   if (!has_all_steps(existing.grid, replacement.grid)) {
-    return "time steps";
+    return is_swath(existing) ? "granules" : "time steps";
+  }
+  if (is_swath(existing)) {
+    return count_swath_pixels(replacement) < count_swath_pixels(existing) ? "pixels" : "";
   }
   return std::ranges::all_of(std::array{&Grid::level, &Grid::lat, &Grid::lon}, has_all_values)
              ? ""
@@ -303,7 +307,8 @@ Status validate_dataset(const Dataset& dataset) {
   NEARCUT_RETURN_IF_ERROR(validate_grid(dataset.grid));
   NEARCUT_RETURN_IF_ERROR(validate_variables(dataset));
   NEARCUT_RETURN_IF_ERROR(validate_extents(dataset));
-  return validate_layout(dataset);
+  NEARCUT_RETURN_IF_ERROR(validate_layout(dataset));
+  return validate_granule_pages(dataset);
 }
 
 Status validate_change(const Dataset& base, const DatasetChange& change) {

@@ -87,6 +87,9 @@ std::string format_profile(const SourceProfile& profile,
     append_text_field("step_period", get_enumerator_name(kStepPeriodNames, *profile.step_period),
                       text);
   }
+  if (profile.layout) {
+    append_text_field("layout", get_enumerator_name(kSourceLayoutNames, *profile.layout), text);
+  }
   for (const auto& [axis_name, edges] : profile.cell_edges) {
     append_text_field("cell_edges." + axis_name, get_enumerator_name(kCellEdgesNames, edges), text);
   }
@@ -236,7 +239,8 @@ Result<SourceProfile> parse_source_profile(std::string_view text, std::string_vi
       .valid_range_mode =
           read_enumerator<ValidRangeMode>(reader, "valid_range", kValidRangeModeNames),
       .time_pattern = reader.get_optional<std::string>("time_pattern").value_or(""),
-      .step_period = read_enumerator<StepPeriod>(reader, "step_period", kStepPeriodNames)};
+      .step_period = read_enumerator<StepPeriod>(reader, "step_period", kStepPeriodNames),
+      .layout = read_enumerator<SourceLayout>(reader, "layout", kSourceLayoutNames)};
   const Json cell_edges = read_table(reader, "cell_edges");
   for (const auto& [name, value] : cell_edges.items()) {
     if (!apply_profile_option("--cell-edges", name + "=" + convert_to_text(value), profile)) {

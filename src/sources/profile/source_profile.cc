@@ -42,6 +42,7 @@ SourceProfile merge_source_profiles(const SourceProfile& base, const SourceProfi
   SourceProfile merged = base;
   replace_if_set(changes.valid_range_mode, merged.valid_range_mode);
   replace_if_set(changes.step_period, merged.step_period);
+  replace_if_set(changes.layout, merged.layout);
   if (!changes.time_pattern.empty()) {
     merged.time_pattern = changes.time_pattern;
   }

@@ -41,10 +41,14 @@ enum class CellEdges : std::uint8_t {
   spacing,
 };
 
+/// Whether all files share their positions.
+enum class SourceLayout : std::uint8_t { grid, swath };
+
 /// The names of the enumerators, in their order.
 inline const std::vector<std::string> kValidRangeModeNames = {"stored", "unpacked", "ignore"};
 inline const std::vector<std::string> kStepPeriodNames = {"bounds", "spacing", "day", "month",
                                                           "year"};
+inline const std::vector<std::string> kSourceLayoutNames = {"grid", "swath"};
 inline const std::vector<std::string> kCellEdgesNames = {"bounds", "midpoints", "spacing"};
 
 struct ValidRangeChoice {
@@ -84,6 +88,8 @@ struct SourceProfile {
   /// that states no time gets the only date in its name.
   std::string time_pattern;
   std::optional<StepPeriod> step_period;
+  /// If it is absent, sources/swath/swath_detection.h decides.
+  std::optional<SourceLayout> layout;
   /// By "lat" and "lon".
   std::map<std::string, CellEdges> cell_edges;
   /// Maps names in the files to names in the dataset.

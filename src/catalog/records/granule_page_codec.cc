@@ -1,0 +1,59 @@
+#include "catalog/records/granule_page_codec.h"
+
+namespace nearcut {
+namespace {
+
+void encode_interval(const Interval& interval, dataset_proto::Interval& output) {
+  output.set_min(interval.min);
+  output.set_max(interval.max);
+}
+
+Interval decode_interval(const dataset_proto::Interval& input) {
+  return {input.min(), input.max()};
+}
+
+}  // namespace
+
+void encode_granule_page(const GranulePage& page, dataset_proto::GranulePage& output) {
+  output.set_granule_name(page.granule.name);
+  output.set_platform(page.granule.platform);
+  output.set_granule_digest(page.granule.digest);
+  encode_interval(page.granule.time, *output.mutable_granule_time());
+  output.set_granule_page_count(page.granule.page_count);
+  output.set_granule_column_count(page.granule.column_count);
+  output.set_first_row(page.first_row);
+  output.set_first_column(page.first_column);
+  encode_interval(page.time, *output.mutable_time());
+  encode_interval(page.lon, *output.mutable_lon());
+  for (const Footprint& footprint : page.footprints) {
+    dataset_proto::Footprint& encoded = *output.add_footprints();
+    encoded.set_row_begin(footprint.rows.begin);
+    encoded.set_row_end(footprint.rows.end);
+    encoded.set_column_begin(footprint.columns.begin);
+    encoded.set_column_end(footprint.columns.end);
+    encoded.set_pixel_count(footprint.pixel_count);
+    encode_interval(footprint.lat, *encoded.mutable_lat());
+    encode_interval(footprint.lon, *encoded.mutable_lon());
+  }
+}
+
+GranulePage decode_granule_page(const dataset_proto::GranulePage& input) {
+  GranulePage page{.granule = {input.granule_name(), input.platform(), input.granule_digest(),
+                               decode_interval(input.granule_time()), input.granule_page_count(),
+                               input.granule_column_count()},
+                   .first_row = input.first_row(),
+                   .first_column = input.first_column(),
+                   .time = decode_interval(input.time()),
+                   .lon = decode_interval(input.lon())};
+  page.footprints.reserve(input.footprints_size());
+  for (const dataset_proto::Footprint& footprint : input.footprints()) {
+    page.footprints.push_back({{footprint.row_begin(), footprint.row_end()},
+                               {footprint.column_begin(), footprint.column_end()},
+                               footprint.pixel_count(),
+                               decode_interval(footprint.lat()),
+                               decode_interval(footprint.lon())});
+  }
+  return page;
+}
+
+}  // namespace nearcut
