@@ -93,6 +93,8 @@ struct StreamVariable {
 /// Spatial tiles begin runs.
 enum class Boundary : std::uint8_t { none, chunk, segment, run };
 
+struct PixelScope;
+
 /// Describes a stream. Its indices start at 0 on every axis.
 struct Schema {
   Grid grid;
@@ -105,6 +107,8 @@ struct Schema {
   /// The time coordinate of the last step of each of the dataset's time segments, from its first
   /// segment on. They fix the order of sums over time. If null, all steps are in one segment.
   std::shared_ptr<const std::vector<double>> segment_end_times;
+  /// Set while the stream holds the pixels of a swath. See filters/swath/pixel_scope.h.
+  std::shared_ptr<const PixelScope> pixel_scope;
 };
 
 /// Describes a variable as it enters `decode`.
