@@ -9,6 +9,8 @@ import sys
 import textwrap
 from dataclasses import dataclass
 
+from PIL import Image
+
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY
 
 MANUAL_DIRECTORY = REPOSITORY_DIRECTORY / "docs"
@@ -124,3 +126,8 @@ def open_client_shell(home_directory, cluster):
     shell = Shell(home_directory, cluster.environment, cluster.command_prefix)
     shell.prepend_to_path(NEARCUT_BINARY.parent)
     return shell
+
+
+def assert_is_plot(path):
+    with Image.open(path) as image:
+        assert len(image.convert("L").getcolors()) > 10

@@ -3,21 +3,19 @@
 import json
 import os
 import re
-import site
 from urllib.parse import urlsplit
 
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from PIL import Image
 
 import nearcut
-from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, Cluster, start_cluster, wait_until
+from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster, wait_until
 from harness.python_package import install_python_client
 from harness.reference import assert_matches_reference, compute_reference
 from harness.source_files import write_source_file
-from harness.testing.manual import BLOCKS, Shell, open_client_shell
+from harness.testing.manual import BLOCKS, Shell, assert_is_plot, open_client_shell
 from harness.testing.marks import requires_cluster_simulation
 
 LAT, LON = np.arange(-4, 13, 4), np.arange(160, 241, 10)
@@ -47,11 +45,6 @@ def write_ghrsst_files(directory, *dates, seed=0):
         path = directory / f"{name}.nc"
         paths.append(write_source_file(path, variables, LAT, LON, [0], f"days since {date}"))
     return paths
-
-
-def assert_is_plot(path):
-    with Image.open(path) as image:
-        assert len(image.convert("L").getcolors()) > 10
 
 
 @pytest.fixture(scope="module")
@@ -104,26 +97,6 @@ def shell(example_cluster, tmp_path):
     """A client of `example_cluster` whose home directory is `tmp_path`."""
     (tmp_path / "query.json").write_text(json.dumps(QUERY))
     return open_client_shell(tmp_path, example_cluster)
-
-
-@pytest.fixture
-def checkout_shell(tmp_path):
-    """A shell without `nearcut` on its PATH. `tmp_path` is its checkout and its home directory.
-
-    The checkout's build is the one under test, so `cmake` does nothing.
-    """
-    for name in ("run", "packages.txt", "examples", "python"):
-        (tmp_path / name).symlink_to(REPOSITORY_DIRECTORY / name)
-    (tmp_path / "build/release").mkdir(parents=True)
-    (tmp_path / "build/release/bin").symlink_to(NEARCUT_BINARY.parent)
-    (tmp_path / "stubs").mkdir()
-    (tmp_path / "stubs/cmake").symlink_to("/bin/true")
-    shell = Shell(tmp_path, os.environ | {"TMPDIR": str(tmp_path)})
-    shell.environment.pop("NEARCUT_CONFIG", None)
-    shell.prepend_to_path(tmp_path / "stubs")
-    yield shell
-    for config_path in tmp_path.rglob("cluster.json"):
-        Cluster(config_path.parent, [], {}).stop()
 
 
 @pytest.mark.parametrize("block", QUERY_BLOCKS, ids=lambda block: f"{block.page}-")
@@ -191,32 +164,6 @@ def test_readme_runs_the_demo_and_the_main_job(examples, checkout_shell, tmp_pat
     assert_is_plot(tmp_path / "demo-output/sst_mean.png")
     expected = compute_reference(paths, QUERY | {"variables": ["sea_surface_temperature"]})
     assert_matches_reference(xr.load_dataset(tmp_path / "nino34.nc"), expected)
-
-
-@pytest.mark.examples("tutorial")
-def test_tutorial_produces_the_index(examples, checkout_shell, tmp_path):
-    # pip works offline, with the dependencies of this process. It reads 0 as "no isolation".
-    checkout_shell.environment |= {
-        "PYTHONPATH": ":".join(site.getsitepackages()),
-        "PIP_NO_INDEX": "1",
-        "PIP_NO_BUILD_ISOLATION": "0",
-    }
-
-    output = checkout_shell.run_bash(examples.pop_script("sh"))
-
-    directory = tmp_path / "nearcut-tutorial"
-    years = [xr.load_dataset(path).drop_dims("bnds") for path in sorted(directory.glob("files/*"))]
-    box = xr.concat(years, "time").sel(lat=slice(-5, 5), lon=slice(190, 240))
-    monthly = box.sst.astype(float).where(box.quality_level >= 4).resample(time="MS").mean()
-    climatology = monthly.sel(time=slice("2020", "2024")).groupby("time.month").mean()
-    anomaly = (monthly.groupby("time.month") - climatology).weighted(np.cos(np.radians(box.lat)))
-    expected = anomaly.mean(["lat", "lon"]).rolling(time=5, center=True).mean()
-    index = pd.read_csv(directory / "nino34.csv").iloc[:, -1]
-    assert (index.size, index.count()) == (72, 68)
-    np.testing.assert_allclose(index, expected, atol=1e-6)
-    assert "'sst_mean_anomaly_mean' (time: 72)" in output
-    assert_is_plot(directory / "mean.png")
-    assert_is_plot(directory / "nino34.png")
 
 
 @pytest.mark.examples("deployment", "One machine")
