@@ -28,6 +28,16 @@ def show_job(cluster, job_id):
     return json.loads(wait_until(lambda: cluster.run(*command, check=False).stdout, "it is shown"))
 
 
+def list_jobs(cluster):
+    """Waits for a list with the finished detached jobs, which is incomplete while etcd is slow."""
+
+    def read_complete_list():
+        job_list = cluster.run_json("job", "list")
+        return job_list["has_history"] and job_list
+
+    return wait_until(read_complete_list, "the list of jobs has its history")["jobs"]
+
+
 def wait_for_job(cluster, job_id, condition, description):
     """Returns the job once it satisfies `condition`."""
 
@@ -77,4 +87,4 @@ def hold_slot(gateway, dataset):
     """Keeps a large query of the gateway's user running, by not reading its result."""
     with contextlib.closing(gateway.start_query({"dataset": dataset})) as stream:
         stream.skip_to_frame("buffer")
-        yield
+        yield stream

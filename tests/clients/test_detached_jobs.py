@@ -19,6 +19,7 @@ from harness.testing.detached_jobs import (
     assert_same_result,
     hold_slot,
     list_cell_logs,
+    list_jobs,
     show_job,
     submit_job,
     wait_for_job,
@@ -191,7 +192,7 @@ def test_only_its_user_and_administrators_see_a_job_and_its_result(queue_cluster
         assert "no job has job_id" in other.run("job", verb, job_id, check=False).stderr
     assert other_gateways[0].send_request("POST", "/v1/query", result).status == 403
     for view, is_visible in [(other, False), (user.view, True), (queue_cluster, True)]:
-        job_ids = [job["job_id"] for job in view.run_json("job", "list")["jobs"]]
+        job_ids = [job["job_id"] for job in list_jobs(view)]
         assert job_ids.count(job_id) == is_visible
 
 
@@ -294,9 +295,7 @@ def test_saved_dataset_expires(queue_cluster, tmp_path):
 
     assert json.loads((tmp_path / "statistics.json").read_text())["read_bytes"] > 0
     job_id = next(
-        job["job_id"]
-        for job in queue_cluster.run_json("job", "list")["jobs"]
-        if job.get("saved_as") == "expiring"
+        job["job_id"] for job in list_jobs(queue_cluster) if job.get("saved_as") == "expiring"
     )
     wait_for_job(queue_cluster, job_id, lambda job: not job["result"], "the result has expired")
     process = queue_cluster.run("job", "fetch", job_id, "-o", tmp_path / "result.nc", check=False)

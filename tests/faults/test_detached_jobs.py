@@ -14,7 +14,7 @@ from harness.faults import (
     kill_and_restart_node,
     partition_node,
 )
-from harness.replicas import list_shards, wait_until_replicated
+from harness.replicas import count_replicas, list_shards, wait_until_replicated
 from harness.testing.catalog_faults import empty_etcd, run_catalog_command
 from harness.testing.detached_jobs import (
     add_user_view,
@@ -96,15 +96,18 @@ class Jobs:
     def _submit_queued_job(self, cleanup):
         """A node that stalls for a second ends the query that holds the slot."""
         for _ in range(3):
-            cleanup.enter_context(hold_slot(self.user_gateways[0], "sst"))
+            stream = cleanup.enter_context(hold_slot(self.user_gateways[0], "sst"))
             job_id = submit_job(self.user, QUERY, "--connections", 2)
             job = wait_for_job(
                 self.cluster, job_id, lambda job: job["queue_position"] or job["result"], "it waits"
             )
             if job["queue_position"]:
                 return job
+            # The job ran, which is right only if the query that held the slot has failed.
+            with pytest.raises(RuntimeError, match="expected a manifest frame"):
+                stream.read_statistics()
             cleanup.close()
-        raise AssertionError("three jobs ran beside the query that held their user's only slot")
+        raise AssertionError("three queries that held the user's only slot have failed")
 
 
 @pytest.fixture(scope="module")
@@ -254,3 +257,8 @@ def test_backup_has_finished_and_unfinished_jobs(tmp_path):
             uuid = cluster.run_json("dataset", "show", name)["uuid"]
             first, second = (list_shards(node, uuid) for node in cluster.get_nodes("storage"))
             assert first and first == second
+        run_catalog_command(cluster, "resume-gc")
+        wait_until(
+            lambda: set(count_replicas(cluster.get_nodes("storage")).values()) == {2},
+            "those shards are collected",
+        )
