@@ -1,2 +1,2 @@
 add_nearcut_module(grid nearcut_base)
-link_pkg_config_packages(grid udunits)
+link_pkg_config_packages(grid udunits libzstd)

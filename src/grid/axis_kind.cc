@@ -26,7 +26,9 @@ constexpr auto kKinds = std::to_array<KindEntry>({{"time", GridAxis::time},
                                                   {"bin", GridAxis::lon},
                                                   {"scan_line", GridAxis::lat},
                                                   {"scan_pixel", GridAxis::lon},
-                                                  {"pixel", GridAxis::lon}});
+                                                  {"pixel", GridAxis::lon},
+                                                  {"y", GridAxis::lat},
+                                                  {"x", GridAxis::lon}});
 
 }  // namespace
 

@@ -31,6 +31,9 @@ enum class AxisKind : std::uint8_t {
   scan_pixel,
   /// The pixels of a swath, in a result.
   pixel,
+  /// The rows and columns of a native grid; see grid/geometry/native_grid.h.
+  y,
+  x,
 };
 
 /// The kinds that only filters create, and that a dataset has only if it holds a result.

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "grid/axis_factory.h"
 #include "grid/coordinates.h"
+#include "grid/geometry/native_grid.h"
 
 namespace nearcut {
 namespace {
@@ -47,6 +48,11 @@ std::string describe_extent(const Grid& grid) {
       parts.push_back(fmt::format("{} {} to {}", axis->name, format_coordinate(grid, *axis, 0),
                                   format_coordinate(grid, *axis, axis->size() - 1)));
     }
+  }
+  if (has_geometry(grid)) {
+    const GeographicExtent extent = find_centre_extent(grid);
+    parts.push_back(fmt::format("lat {:.6g} to {:.6g}, lon {:.6g} to {:.6g}", extent.south,
+                                extent.north, extent.west, extent.east));
   }
   return parts.empty() ? "a single value" : join_names(parts);
 }
@@ -136,14 +142,20 @@ IndexRange locate_longitude(const Axis& axis, double bound) {
   return {index, index + (compare_longitude(axis, cell, turn, bound) == 0 ? 1 : 0)};
 }
 
-/// Returns indices on the repeated axis of locate_longitude().
-Result<IndexRange> find_longitude_range(const Axis& axis, const Bounds& bounds) {
+Status check_longitude_bounds(const Bounds& bounds) {
   const auto [west, east] = bounds;
   if (!(std::abs(west) <= kMaxLongitudeBound && std::abs(east) <= kMaxLongitudeBound)) {
     return make_error(ErrorCode::invalid_argument,
                       "box lon [{}, {}] is out of range: the magnitude of a bound is at most {}",
                       west, east, kMaxLongitudeBound);
   }
+  return {};
+}
+
+/// Returns indices on the repeated axis of locate_longitude().
+Result<IndexRange> find_longitude_range(const Axis& axis, const Bounds& bounds) {
+  NEARCUT_RETURN_IF_ERROR(check_longitude_bounds(bounds));
+  const auto [west, east] = bounds;
   const std::int64_t begin = locate_longitude(axis, west).begin;
   const double span = east - west;
   if (span >= kFullCircle || std::abs(std::abs(span) - kFullCircle) <= kConventionTolerance) {
@@ -200,7 +212,7 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
   // A copy of `axis` would take time in proportion to its length. The binding names every member.
   const auto& [name, is_dimension, values, lower_bounds, upper_bounds, stored_type,
                overlap_tolerance, is_periodic, attributes, auxiliary_coordinates,
-               has_ambiguous_durations] = *axis;
+               has_ambiguous_durations, geometry, geometry_offset] = *axis;
   auto result = std::make_shared<Axis>(Axis{name,
                                             is_dimension,
                                             slice_values(values, kFullCircle),
@@ -211,7 +223,9 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
                                             is_periodic,
                                             attributes,
                                             {},
-                                            has_ambiguous_durations});
+                                            has_ambiguous_durations,
+                                            geometry,
+                                            geometry ? geometry_offset + range.begin : 0});
   for (const AuxiliaryCoordinate& coordinate : auxiliary_coordinates) {
     result->auxiliary_coordinates.push_back(
         {coordinate.name, slice_values(coordinate.values, 0), coordinate.attributes});
@@ -223,6 +237,27 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
                          result->lower_bounds.front() + kFullCircle - result->upper_bounds.back() <=
                              get_coordinate_tolerance(*axis));
   return result;
+}
+
+Result<Selection> select_native_box(const Grid& grid, const Box& box) {
+  Box other_bounds = box;
+  other_bounds.lat = other_bounds.lon = std::nullopt;
+  NEARCUT_ASSIGN_OR_RETURN(Selection selection, select_box(grid, other_bounds));
+  NEARCUT_RETURN_IF_ERROR(check_longitude_bounds(box.lon.value_or(Bounds())));
+  const Region rectangle = find_enclosing_rectangle(select_box_cells(selection.grid, box));
+  if (rectangle.lat.empty()) {
+    const GeographicExtent extent = get_box_extent(box);
+    return make_error(
+        ErrorCode::invalid_argument,
+        "empty selection: box lat [{}, {}], lon [{}, {}] contains no cell centre; the "
+        "dataset's extent is {}; the filter 'point' selects the nearest cell",
+        extent.south, extent.north, extent.west, extent.east, describe_extent(grid));
+  }
+  selection.lat = shift_range(rectangle.lat, selection.lat.begin);
+  selection.lon = shift_range(rectangle.lon, selection.lon.begin);
+  selection.grid.lat = slice_axis(grid.lat, selection.lat);
+  selection.grid.lon = slice_axis(grid.lon, selection.lon);
+  return selection;
 }
 
 }  // namespace
@@ -240,6 +275,9 @@ Result<IndexRange> select_time_steps(const Grid& grid, const std::array<std::str
 }
 
 Result<Selection> select_box(const Grid& grid, const Box& box) {
+  if (has_geometry(grid) && (box.lat || box.lon)) {
+    return select_native_box(grid, box);
+  }
   const auto find_times = [&](const auto& bounds) { return find_time_range(grid, bounds); };
   const auto find_levels = [&](Bounds bounds) {
     return find_coordinate_range(*grid.level, bounds, get_level_tolerance);
@@ -262,10 +300,13 @@ Result<Selection> select_box(const Grid& grid, const Box& box) {
   NEARCUT_ASSIGN_OR_RETURN(IndexRange lon,
                            select_range(grid, AxisKind::lon, box.lon, find_columns));
   for (const auto& [kind, bounds] : box.result_axes) {
-    const bool replaces_time = get_grid_axis(kind) == GridAxis::time;
-    const auto find_cells =
-        std::bind_front(find_result_cells, std::cref(*(replaces_time ? grid.time : grid.lon)));
-    IndexRange& range = replaces_time ? selection.time : lon;
+    const auto axis_index = static_cast<std::size_t>(get_grid_axis(kind));
+    const auto find_cells = [&, axis = list_axes(grid)[axis_index]](Bounds cell_bounds) {
+      return axis->geometry ? find_coordinate_range(*axis, cell_bounds, get_level_tolerance)
+                            : find_result_cells(*axis, cell_bounds);
+    };
+    IndexRange& range =
+        *std::array{&selection.time, &selection.level, &selection.lat, &lon}[axis_index];
     NEARCUT_ASSIGN_OR_RETURN(range, select_range(grid, kind, std::optional(bounds), find_cells));
   }
   selection.lon.begin = wrap_index(lon.begin, grid.lon->size());

@@ -18,7 +18,7 @@ struct Box {
   std::optional<std::array<double, 2>> level;
   std::optional<std::array<double, 2>> lat;
   std::optional<std::array<double, 2>> lon;
-  /// For the kinds of kResultAxisKinds.
+  /// For the kinds of kResultAxisKinds, and for y and x.
   std::map<AxisKind, std::array<double, 2>> result_axes;
 };
 
@@ -33,7 +33,8 @@ struct Selection {
   IndexRange lon;
 };
 
-/// Returns ErrorCode::invalid_argument, stating the extent of `grid`, for an empty selection.
+/// Returns ErrorCode::invalid_argument, stating the extent of `grid`, for an empty selection. On a
+/// native grid, `lat` and `lon` select the smallest rectangle that holds the cells inside them.
 [[nodiscard]] Result<Selection> select_box(const Grid& grid, const Box& box);
 
 /// Returns the time indices that select_box() selects for `bounds`, or an empty range if there are

@@ -35,6 +35,8 @@ struct AuxiliaryCoordinate {
   Attributes attributes;
 };
 
+class HorizontalGeometry;
+
 struct Axis {
   /// The dimension's name in outputs: "time", "level", "lat" or "lon", unless a filter has
   /// replaced the axis by another one, such as "point", "bin" or "month".
@@ -58,6 +60,10 @@ struct Axis {
   /// True for the time axis of a dataset whose bounds may be either the periods of its steps, or
   /// the first and last samples within longer periods. Weights by duration must be refused.
   bool has_ambiguous_durations = false;
+  /// Set on the axes "y" and "x" of a projected, rotated or curvilinear grid, whose first cell is
+  /// row or column `geometry_offset` of the geometry. See grid/geometry/native_grid.h.
+  std::shared_ptr<const HorizontalGeometry> geometry;
+  std::int64_t geometry_offset = 0;
 
   [[nodiscard]] std::int64_t size() const { return static_cast<std::int64_t>(values.size()); }
 };
@@ -70,5 +76,9 @@ struct Grid {
   std::shared_ptr<const Axis> lat;
   std::shared_ptr<const Axis> lon;
 };
+
+[[nodiscard]] inline bool has_geometry(const Grid& grid) {
+  return grid.lat->geometry != nullptr && grid.lon->geometry != nullptr;
+}
 
 }  // namespace nearcut

@@ -28,7 +28,9 @@ Result<Box> parse_box(const Json& object) {
           .level = read_bounds(reader, "level"),
           .lat = read_bounds(reader, "lat"),
           .lon = read_bounds(reader, "lon")};
-  for (const AxisKind kind : kResultAxisKinds) {
+  std::vector kinds(kResultAxisKinds.begin(), kResultAxisKinds.end());
+  kinds.insert(kinds.end(), {AxisKind::y, AxisKind::x});
+  for (const AxisKind kind : kinds) {
     if (const auto bounds = read_bounds(reader, get_axis_name(kind))) {
       box.result_axes[kind] = *bounds;
     }

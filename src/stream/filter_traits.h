@@ -51,6 +51,9 @@ struct FilterTraits {
   bool measures_coverage = false;
   /// Coverage columns stay true of the variables that pass through it.
   bool preserves_coverage = false;
+  /// It weights cells by their areas. On a native grid, its input then has an area column; see
+  /// filters/space/area_weights.h.
+  bool weights_by_area = false;
   /// It computes an area or an area integral.
   bool integrates_area = false;
   /// The axes of that integral, if it takes coverage columns into account.

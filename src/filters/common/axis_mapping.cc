@@ -108,6 +108,12 @@ Status check_horizontal_axes(const Grid& grid, std::string_view filter_name) {
       is_dimension_of_kind(*grid.lon, AxisKind::lon)) {
     return {};
   }
+  if (has_geometry(grid)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter '{}' needs cells along latitude and longitude, but the grid is "
+                      "projected, rotated or curvilinear; apply 'regrid' before it",
+                      filter_name);
+  }
   return make_error(ErrorCode::invalid_argument,
                     "filter '{}' needs the dimensions lat and lon, but the dataset lacks one, or "
                     "an earlier filter has reduced or replaced it; the dimensions here are {}",
