@@ -8,11 +8,27 @@
 extern "C" {
 #endif
 
-#define NEARCUT_FILTER_ABI_VERSION 1
+/* Nodes also load filters of version 1, whose structures lack the members marked "since 2". */
+#define NEARCUT_FILTER_ABI_VERSION 2
+
+/* The values of nearcut_filter.along. */
+#define NEARCUT_ALONG_NONE 0
+#define NEARCUT_ALONG_TIME 1
+#define NEARCUT_ALONG_LEVEL 2
+
+/* The bits of nearcut_filter.used_coordinates. */
+#define NEARCUT_USES_TIME 1
+#define NEARCUT_USES_LEVEL 2
+#define NEARCUT_USES_LAT 4
+#define NEARCUT_USES_LON 8
 
 /* A rectangle of cells of one time step and level. Cell (row, column) of plane i is
  * inputs[i][row * input_stride + column], and likewise for outputs. NaN marks a missing cell.
- * Planes do not overlap, and all pointers are valid only during the call. */
+ * Planes do not overlap, and all pointers are valid only during the call.
+ *
+ * For a filter along an axis, each row is instead the whole series or column of one cell, which
+ * lies at latitudes[row] and longitudes[row]. A row of an output has one value, or column_count
+ * values if the filter keeps the axis. */
 typedef struct nearcut_block {
   int64_t row_count;
   int64_t column_count;
@@ -30,6 +46,8 @@ typedef struct nearcut_block {
   /* Seconds since 1970 in the dataset's calendar. */
   double time;
   double level;
+  /* Since 2. For a filter along an axis, the time or level of each of the column_count values. */
+  const double* coordinates;
 } nearcut_block;
 
 /* Returns NULL, or a message that fails the query. */
@@ -42,7 +60,7 @@ typedef struct nearcut_parameter {
 } nearcut_parameter;
 
 typedef struct nearcut_output {
-  /* The variable is named <first input>_<suffix>. */
+  /* The variable is named <first input>_<suffix>, unless omits_input_prefix is set. */
   const char* suffix;
   /* Its long_name is "<title> of <first input>". */
   const char* title;
@@ -75,10 +93,46 @@ typedef struct nearcut_filter {
   nearcut_function merge;
   /* Reducers only: writes every cell of `outputs` from the state in `inputs`. */
   nearcut_function finalize;
+
+  /* Since 2. A filter along an axis has neither a halo nor a state. */
+  uint32_t along;
+  /* Since 2. Nonzero if the outputs of a filter along an axis have that axis too. */
+  uint32_t keeps_axis;
+  /* Since 2. Nonzero if the suffix of each output is its whole name. */
+  uint32_t omits_input_prefix;
+  /* Since 2. A query is refused unless these are axes of the filter's input. */
+  uint32_t used_coordinates;
+  /* Since 2. NULL, or the input_count variables that are read if the query names none. */
+  const char* const* input_names;
 } nearcut_filter;
 
 /* The entry point that a filter's shared library defines. */
 __attribute__((visibility("default"))) const nearcut_filter* nearcut_get_filter(void);
+
+/* Since 2. Unlike the functions of <math.h>, these give the same bits on every node. */
+double nearcut_sin(double x);
+double nearcut_cos(double x);
+double nearcut_tan(double x);
+double nearcut_asin(double x);
+double nearcut_acos(double x);
+double nearcut_atan(double x);
+double nearcut_sinh(double x);
+double nearcut_cosh(double x);
+double nearcut_tanh(double x);
+double nearcut_asinh(double x);
+double nearcut_acosh(double x);
+double nearcut_atanh(double x);
+double nearcut_exp(double x);
+double nearcut_exp2(double x);
+double nearcut_expm1(double x);
+double nearcut_log(double x);
+double nearcut_log2(double x);
+double nearcut_log10(double x);
+double nearcut_log1p(double x);
+double nearcut_cbrt(double x);
+double nearcut_atan2(double y, double x);
+double nearcut_hypot(double x, double y);
+double nearcut_pow(double x, double y);
 
 #ifdef __cplusplus
 }

@@ -20,7 +20,7 @@ struct Block : nearcut_block {
 };
 
 /// The base of a filter class, which hides the constants that it changes. The class also defines
-/// kName, kOutputs, process() and optionally kParameters; a reducer adds merge() and finalize().
+/// kName, kOutputs, process() and optionally kParameters and kInputNames; a reducer adds merge() and finalize().
 /// The functions are static, take a `const Block&`, and fail the query by throwing an exception.
 struct FilterDefaults {
   static constexpr const char* kDescription = "";
@@ -28,6 +28,10 @@ struct FilterDefaults {
   static constexpr std::uint32_t kHalo = 0;
   static constexpr std::uint32_t kStateCount = 0;
   static constexpr std::uint64_t kMemoryBytes = 256 * 1024;
+  static constexpr std::uint32_t kAlong = NEARCUT_ALONG_NONE;
+  static constexpr bool kKeepsAxis = false;
+  static constexpr bool kOmitsInputPrefix = false;
+  static constexpr std::uint32_t kUsedCoordinates = 0;
 };
 
 template <void (*Function)(const Block&)>
@@ -48,7 +52,15 @@ constexpr nearcut_filter describe_filter() {
   filter.outputs = std::data(Filter::kOutputs);
   filter.output_count = std::size(Filter::kOutputs);
   filter.state_count = Filter::kStateCount;
+  filter.along = Filter::kAlong;
+  filter.keeps_axis = Filter::kKeepsAxis ? 1 : 0;
+  filter.omits_input_prefix = Filter::kOmitsInputPrefix ? 1 : 0;
+  filter.used_coordinates = Filter::kUsedCoordinates;
   filter.process = call_function<Filter::process>;
+  if constexpr (requires { Filter::kInputNames; }) {
+    static_assert(std::size(Filter::kInputNames) == Filter::kInputCount);
+    filter.input_names = std::data(Filter::kInputNames);
+  }
   if constexpr (requires { Filter::kParameters; }) {
     filter.parameters = std::data(Filter::kParameters);
     filter.parameter_count = std::size(Filter::kParameters);

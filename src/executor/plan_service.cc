@@ -10,6 +10,7 @@
 #include "executor/message_types.h"
 #include "executor/query.pb.h"
 #include "executor/unpinned_job.h"
+#include "filters/sandbox/manifest.h"
 #include "replica/version_resolver.h"
 
 namespace nearcut {
@@ -231,8 +232,16 @@ PlanService::PlanResult PlanService::plan_from_catalog(
     return resolver.load_version(*record);
   };
   if (resolve_filter_) {
-    catalog.resolve_filter = [&](const std::string& name, std::optional<std::int64_t> version) {
+    catalog.resolve_filter = [&](const std::string& name,
+                                 std::optional<std::int64_t> version) -> Result<FilterDefinition> {
       is_reusable = false;
+      if (name == kAppliedFilterName && context_.config.apply_needs_register_role &&
+          !user.has_role(Role::register_filters)) {
+        return make_error(ErrorCode::permission_denied,
+                          "user '{}' lacks the role 'register', which filter 'apply' needs because "
+                          "this cluster sets apply_needs_register_role",
+                          user.name);
+      }
       return resolve_filter_(name, version);
     };
   }

@@ -90,6 +90,9 @@ void FilterService::stop() {
 
 Result<FilterDefinition> FilterService::resolve_filter(const std::string& name,
                                                        std::optional<std::int64_t> version) {
+  if (name == kAppliedFilterName) {
+    return define_applied_filter(pool_);
+  }
   NEARCUT_ASSIGN_OR_RETURN(const Json record, find_record(name, version));
   NEARCUT_ASSIGN_OR_RETURN(const FilterManifest manifest,
                            parse_filter_manifest(record.at("manifest")));

@@ -1,2 +1,2 @@
-add_nearcut_module(schedule nearcut_plan)
+add_nearcut_module(schedule nearcut_plan nearcut_result)
 add_protobuf_sources(schedule messages.proto)

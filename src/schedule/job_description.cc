@@ -94,6 +94,7 @@ ChainProfile build_chain_profile(const QueryPlan& plan) {
     const double cell_count =
         stream_bytes / std::max(1.0, static_cast<double>(get_cell_bytes(*stage.input_schema)));
     profile.stage_nanoseconds.push_back(cell_count * stage.plan->get_nanoseconds_per_input_cell());
+    profile.has_external_filter |= stage.traits.is_external;
     if (stage.traits.is_external && index < profile.task_stage_count) {
       profile.registered_filters.emplace_back(index, stage.name);
     }

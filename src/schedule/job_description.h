@@ -40,6 +40,8 @@ struct ChainProfile {
   AxisValues segment_counts{};
   /// Those of all sources.
   std::vector<std::string> dataset_uuids;
+  /// True if any stage runs code of a user.
+  bool has_external_filter = false;
   /// False if JobDescription::list_edge_tasks() is always empty.
   bool has_edge_partials = false;
 

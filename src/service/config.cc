@@ -104,6 +104,7 @@ void read_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_seconds("unreadable_timeout_seconds", config.unreadable_timeout);
   reader.read_byte_size("user_stored_bytes", config.user_stored_bytes);
   reader.read_count("user_requests_per_second", config.user_requests_per_second);
+  reader.read_value("apply_needs_register_role", config.apply_needs_register_role);
   reader.read_seconds("shutdown_grace_seconds", config.shutdown_grace_period);
   reader.read_count("cache_disk_percent", config.cache_disk_percent, /*minimum=*/0);
   if (config.cache_disk_percent > kMaxCacheDiskPercent) {

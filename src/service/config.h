@@ -56,6 +56,8 @@ struct NodeConfig {
   std::chrono::milliseconds client_stall_timeout{60'000};
   std::chrono::milliseconds unreadable_timeout{30'000};
   std::int64_t user_requests_per_second = 200;
+  /// Whether a query may bring its own code only if its user has the role `register`.
+  bool apply_needs_register_role = false;
   /// How long running HTTP requests may continue after SIGTERM.
   std::chrono::milliseconds shutdown_grace_period{3000};
 

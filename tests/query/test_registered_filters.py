@@ -188,7 +188,7 @@ def test_registration_needs_its_role_and_a_new_version_needs_the_owner(cluster, 
 @pytest.mark.parametrize(
     ("statement", "message"),
     [
-        ("filter.abi_version = 2", "abi_version=1"),
+        ("filter.abi_version = 3", "abi_version=1 to 2"),
         ('filter.name = "mask"', "reserved"),
         ('filter.name = "a/b"', "lower-case letters"),
         ("filter.halo = 17", "'halo' is 17"),

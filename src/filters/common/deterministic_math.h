@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cmath>
@@ -156,6 +157,13 @@ inline constexpr double kRadiansPerDegree = std::numbers::pi / 180;
   const double logarithm = compute_logarithm(value) * std::numbers::log10e;
   const double nearest = math_detail::round_to_integer(logarithm);
   return std::abs(logarithm - nearest) < 0x1p-51 * std::abs(nearest) ? nearest : logarithm;
+}
+
+/// Scaling by a power of two is exact, and keeps the squares in the normal range.
+[[nodiscard]] inline double compute_hypotenuse(double x, double y) {
+  const double magnitude = std::max(std::abs(x), std::abs(y));
+  const double scale = magnitude > 0x1p500 ? 0x1p-600 : magnitude < 0x1p-450 ? 0x1p600 : 1;
+  return std::sqrt((x * scale) * (x * scale) + (y * scale) * (y * scale)) / scale;
 }
 
 /// Powers with integer exponents up to this magnitude use multiplication only.

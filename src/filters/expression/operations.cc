@@ -177,14 +177,6 @@ Division<double> divide_rounding_down(double dividend, double divisor) {
   return {std::copysign(quotient, dividend / divisor), std::copysign(remainder, divisor)};
 }
 
-/// Unlike std::hypot, this gives the same bits with every C library. Scaling by a power of two is
-/// exact, and keeps the squares in the normal range.
-double compute_hypotenuse(double x, double y) {
-  const double magnitude = std::max(std::abs(x), std::abs(y));
-  const double scale = magnitude > 0x1p500 ? 0x1p-600 : magnitude < 0x1p-450 ? 0x1p600 : 1;
-  return std::sqrt((x * scale) * (x * scale) + (y * scale) * (y * scale)) / scale;
-}
-
 uint64_t compute_wrapping_power(uint64_t base, uint64_t exponent) {
   uint64_t product = 1;
   for (; exponent != 0; exponent >>= 1, base *= base) {

@@ -80,9 +80,12 @@ const char* process_batch(nearcut_function process, ControlBlock& control) {
     BlockLayout layout = control.block;
     layout.row_count = std::min(batch.rows_per_block, layout.row_count - row);
     layout.outputs = layout.outputs.shift_origin(row);
+    const std::int64_t series_index = batch.has_series ? row : 0;
+    layout.inputs = layout.inputs.shift_origin(series_index);
     BlockArguments block(layout, control);
     block.latitudes = control.get_values() + batch.latitude_offset + row;
-    block.longitudes = control.get_values() + batch.longitude_offset;
+    block.longitudes = control.get_values() + batch.longitude_offset + series_index;
+    block.coordinates = batch.has_series ? control.get_values() + batch.coordinate_offset : nullptr;
     block.level = batch.level;
     for (std::int64_t step = 0; step < batch.step_count; ++step) {
       decode_inputs(step, {row, row + layout.row_count}, control);

@@ -149,7 +149,7 @@ bool map_shared_memory(std::size_t shared_bytes) {
   return memory != MAP_FAILED && close(kSharedMemoryDescriptor) == 0;
 }
 
-const nearcut_filter& load_filter() {
+nearcut_filter load_filter() {
   // emulate_system_call() ignores the path.
   void* library = dlopen("/filter.so", RTLD_NOW);
   void* entry_point = library != nullptr ? dlsym(library, "nearcut_get_filter") : nullptr;
@@ -157,15 +157,19 @@ const nearcut_filter& load_filter() {
     exit_with_error("cannot load the shared library: ", dlerror());
   }
   const nearcut_filter* filter = reinterpret_cast<decltype(&nearcut_get_filter)>(entry_point)();
-  if (filter == nullptr || filter->abi_version != NEARCUT_FILTER_ABI_VERSION) {
-    exit_with_error("nearcut_get_filter() must return a filter with abi_version=",
+  if (filter == nullptr || filter->abi_version < 1 ||
+      filter->abi_version > NEARCUT_FILTER_ABI_VERSION) {
+    exit_with_error("nearcut_get_filter() must return a filter with abi_version=1 to ",
                     std::to_string(NEARCUT_FILTER_ABI_VERSION));
   }
   if (filter->process == nullptr ||
       (filter->state_count > 0 && (filter->merge == nullptr || filter->finalize == nullptr))) {
     exit_with_error("a filter needs 'process', and a reducer also 'merge' and 'finalize'");
   }
-  return *filter;
+  nearcut_filter copy{};
+  std::memcpy(&copy, filter,
+              filter->abi_version == 1 ? offsetof(nearcut_filter, along) : sizeof(copy));
+  return copy;
 }
 
 std::string format_manifest(const nearcut_filter& filter) {
@@ -182,15 +186,34 @@ std::string format_manifest(const nearcut_filter& filter) {
                        {"title", convert_text(output.title)},
                        {"units", convert_text(output.units)}});
   }
-  const Json manifest = {{"abi_version", filter.abi_version},
-                         {"name", convert_text(filter.name)},
-                         {"description", convert_text(filter.description)},
-                         {"input_count", filter.input_count},
-                         {"halo", filter.halo},
-                         {"memory_bytes", filter.memory_bytes},
-                         {"state_count", filter.state_count},
-                         {"parameters", parameters},
-                         {"outputs", outputs}};
+  Json manifest = {{"abi_version", filter.abi_version},
+                   {"name", convert_text(filter.name)},
+                   {"description", convert_text(filter.description)},
+                   {"input_count", filter.input_count},
+                   {"halo", filter.halo},
+                   {"memory_bytes", filter.memory_bytes},
+                   {"state_count", filter.state_count},
+                   {"parameters", parameters},
+                   {"outputs", outputs}};
+  if (filter.along != NEARCUT_ALONG_NONE) {
+    const std::array names = {"time", "level", "unknown"};
+    manifest["along"] = names[std::min<std::size_t>(filter.along, names.size()) - 1];
+  }
+  if (filter.keeps_axis != 0) {
+    manifest["keeps_axis"] = true;
+  }
+  if (filter.omits_input_prefix != 0) {
+    manifest["omits_input_prefix"] = true;
+  }
+  for (std::uint32_t bit = 1; const char* name : {"time", "level", "lat", "lon"}) {
+    if ((filter.used_coordinates & std::exchange(bit, 2 * bit)) != 0) {
+      manifest["used_coordinates"].push_back(name);
+    }
+  }
+  for (std::size_t index = 0; filter.input_names != nullptr && index < filter.input_count;
+       ++index) {
+    manifest["input_names"].push_back(convert_text(filter.input_names[index]));
+  }
   return manifest.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -222,7 +245,7 @@ Request receive_request() {
     exit_with_error("cannot confine the process: ", std::strerror(errno));
   }
   try {
-    const nearcut_filter& filter = load_filter();
+    const nearcut_filter filter = load_filter();
     control->text_size = 0;
     append_text(format_manifest(filter));
     while (true) {

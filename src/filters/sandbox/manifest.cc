@@ -59,15 +59,61 @@ void read_objects(JsonObjectReader& reader, const std::string& key, std::size_t 
   }
 }
 
+/// Reads the members that version 2 of the ABI has added.
+void read_series_members(JsonObjectReader& reader, FilterManifest& manifest) {
+  if (const auto along = reader.get_choice("along", {"time", "level"})) {
+    manifest.series_axis = along == "time" ? SeriesAxis::time : SeriesAxis::level;
+    if (manifest.halo > 0 || manifest.is_reducer()) {
+      reader.record_error("a filter with 'along' needs halo=0 and state_count=0");
+    }
+  }
+  manifest.keeps_axis = reader.get_optional<bool>("keeps_axis").value_or(false);
+  if (manifest.keeps_axis && manifest.series_axis == SeriesAxis::none) {
+    reader.record_error("'keeps_axis' needs 'along'");
+  }
+  manifest.omits_input_prefix = reader.get_optional<bool>("omits_input_prefix").value_or(false);
+  manifest.used_coordinates = reader.get_optional<std::vector<std::string>>("used_coordinates")
+                                  .value_or(std::vector<std::string>());
+  if (auto names = reader.get_optional<std::vector<std::string>>("input_names")) {
+    if (std::ssize(*names) != manifest.input_count) {
+      reader.record_error(fmt::format("'input_names' has {} elements, but input_count={}",
+                                      names->size(), manifest.input_count));
+    }
+    manifest.input_names = *std::move(names);
+  }
+}
+
+Status check_filter_code(const std::string& label, std::string_view code) {
+  if (code.size() > kMaxFilterCodeBytes || !code.starts_with("\177ELF")) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "filter '{}' must be a shared library of at most {}; compile it with -shared -fPIC", label,
+        format_byte_size(kMaxFilterCodeBytes));
+  }
+  return {};
+}
+
+void add_code_identity(std::string_view code, Json& document) {
+  document["code_sha256"] = compute_sha256(as_byte_span(code));
+  document["code_bytes"] = code.size();
+}
+
+Status check_name_is_free(const std::string& name) {
+  if (name == kAppliedFilterName ||
+      std::ranges::count(get_builtin_filters(), name, &FilterDefinition::name) > 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter declaration: 'name' is '{}', which is reserved for a built-in filter",
+                      name);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<FilterManifest> parse_filter_manifest(const Json& document) {
   JsonObjectReader reader(document, "filter declaration");
   NameSet filter_names;
-  for (const FilterDefinition& definition : get_builtin_filters()) {
-    filter_names.insert(definition.name);
-  }
-  read_count(reader, "abi_version", NEARCUT_FILTER_ABI_VERSION, NEARCUT_FILTER_ABI_VERSION);
+  read_count(reader, "abi_version", 1, NEARCUT_FILTER_ABI_VERSION);
   std::ignore = reader.get_required<std::string>("description");
   FilterManifest manifest{
       .name = read_identifier(reader, "name", filter_names),
@@ -78,7 +124,12 @@ Result<FilterManifest> parse_filter_manifest(const Json& document) {
   manifest.memory_bytes = read_count(reader, "memory_bytes", 0, kMaxDeclaredMemoryBytes);
   manifest.code_bytes = read_count(reader, "code_bytes", 1, kMaxFilterCodeBytes);
 
+  read_series_members(reader, manifest);
+
   NameSet parameter_names = {"name", "version", "variables", "placement", "copies"};
+  if (manifest.series_axis == SeriesAxis::time) {
+    parameter_names.insert("resample");
+  }
   read_objects(reader, "parameters", 0, sandbox::kMaxParameterCount, [&](JsonObjectReader& object) {
     manifest.parameters.push_back(
         {read_identifier(object, "name", parameter_names), object.get_optional<double>("default")});
@@ -93,13 +144,17 @@ Result<FilterManifest> parse_filter_manifest(const Json& document) {
   return manifest;
 }
 
-Result<Json> inspect_filter_code(const std::string& label, std::string_view code) {
-  if (code.size() > kMaxFilterCodeBytes || !code.starts_with("\177ELF")) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        "filter '{}' must be a shared library of at most {}; compile it with -shared -fPIC", label,
-        format_byte_size(kMaxFilterCodeBytes));
+Result<FilterManifest> parse_filter_declaration(Json declaration, std::string_view code) {
+  if (declaration.is_object()) {
+    // Processes share code by its hash, so a hash in the declaration must not be believed.
+    add_code_identity(code, declaration);
   }
+  NEARCUT_RETURN_IF_ERROR(check_filter_code(std::string(kAppliedFilterName), code));
+  return parse_filter_manifest(declaration);
+}
+
+Result<Json> inspect_filter_code(const std::string& label, std::string_view code) {
+  NEARCUT_RETURN_IF_ERROR(check_filter_code(label, code));
   NEARCUT_ASSIGN_OR_RETURN(const auto code_file, sandbox::CodeFile::create(code));
   NEARCUT_ASSIGN_OR_RETURN(const auto process,
                            sandbox::Process::start({label, code.size(), kInspectionMemoryBytes},
@@ -109,9 +164,9 @@ Result<Json> inspect_filter_code(const std::string& label, std::string_view code
     return make_error(ErrorCode::filter_failed,
                       "filter '{}' failed: its declaration is malformed or too long", label);
   }
-  (*document)["code_sha256"] = compute_sha256(as_byte_span(code));
-  (*document)["code_bytes"] = code.size();
-  NEARCUT_RETURN_IF_ERROR(parse_filter_manifest(*document));
+  add_code_identity(code, *document);
+  NEARCUT_ASSIGN_OR_RETURN(const FilterManifest manifest, parse_filter_manifest(*document));
+  NEARCUT_RETURN_IF_ERROR(check_name_is_free(manifest.name));
   return document;
 }
 

@@ -13,6 +13,12 @@ namespace nearcut {
 
 inline constexpr std::size_t kMaxFilterCodeBytes = 4 * kMebibyte;
 
+/// The filter whose code is part of the query. No registered filter may have this name.
+inline constexpr std::string_view kAppliedFilterName = "apply";
+
+/// The axis along which a filter receives all values of a cell at once.
+enum class SeriesAxis : std::uint8_t { none, time, level };
+
 /// The validated declarations of a nearcut_filter (nearcut/filter.h).
 struct FilterManifest {
   struct Parameter {
@@ -34,11 +40,23 @@ struct FilterManifest {
   std::vector<Output> outputs;
   std::string code_sha256;
   std::size_t code_bytes = 0;
+  SeriesAxis series_axis = SeriesAxis::none;
+  bool keeps_axis = false;
+  bool omits_input_prefix = false;
+  /// The axes whose coordinates the filter reads.
+  std::vector<std::string> used_coordinates;
+  /// Empty, or has `input_count` elements.
+  std::vector<std::string> input_names;
 
   [[nodiscard]] bool is_reducer() const { return state_count > 0; }
 };
 
 [[nodiscard]] Result<FilterManifest> parse_filter_manifest(const Json& document);
+
+/// Returns the manifest of `code` without running it. `declaration` is what the library is said to
+/// declare; only the library itself can fail if that is false.
+[[nodiscard]] Result<FilterManifest> parse_filter_declaration(Json declaration,
+                                                              std::string_view code);
 
 /// Loads the shared library `code` in a confined process, and returns a document that
 /// parse_filter_manifest() accepts. `label` names the filter in errors.

@@ -8,11 +8,14 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
+#include <cmath>
 #include <csignal>
 #include <cstring>
 
 #include "base/blocking_scope.h"
 #include "base/delegated_cpu_time.h"
+#include "base/mix_bits.h"
 #include "base/text.h"
 
 namespace nearcut::sandbox {
@@ -29,6 +32,7 @@ constexpr std::chrono::milliseconds kPollInterval{20};
 /// The CPU time that signals may cost a blocked process in one interval.
 constexpr std::chrono::microseconds kMaxIdleCpuTime{200};
 constexpr std::size_t kMaxMessageBytes = 1000;
+constexpr std::int64_t kBatchesPerDeterminismCheck = 64;
 
 }  // namespace
 
@@ -97,11 +101,46 @@ Result<std::chrono::nanoseconds> Process::process_batch(const BlockLayout& rows,
                                                         const BatchLayout& batch) {
   control_->block = rows;
   control_->batch = batch;
+  --batches_until_check_;
   const std::chrono::nanoseconds start_cpu_time = cpu_time_at_last_reply_;
   NEARCUT_RETURN_IF_ERROR(
       run_request(Request::process,
                   batch.step_count * divide_rounding_up(rows.row_count, batch.rows_per_block)));
   return cpu_time_at_last_reply_ - start_cpu_time;
+}
+
+Status Process::check_determinism(BlockLayout rows, BatchLayout batch, OutputShape shape) {
+  if (batches_until_check_ > 0) {
+    return {};
+  }
+  rows.row_count = std::min(rows.row_count, batch.rows_per_block);
+  batch.step_count = 1;
+  const auto replace_outputs = [&](double new_value) {
+    std::uint64_t hash = 0;
+    for (std::int64_t plane = 0; plane < shape.plane_count; ++plane) {
+      for (std::int64_t row = 0; row < rows.row_count; ++row) {
+        for (double& element :
+             values_.subspan(rows.outputs.get_offset(plane, row), shape.column_count)) {
+          const double value = std::exchange(element, new_value);
+          hash = mix_bits(hash, std::isnan(value) ? 1 : std::bit_cast<std::uint64_t>(value));
+        }
+      }
+    }
+    return hash;
+  };
+  replace_outputs(0);
+  NEARCUT_RETURN_IF_ERROR(process_batch(rows, batch));
+  // Another initial value reveals outputs that the filter does not write.
+  const std::uint64_t first_hash = replace_outputs(shape.is_state ? 0 : 1);
+  NEARCUT_RETURN_IF_ERROR(process_batch(rows, batch));
+  if (replace_outputs(0) != first_hash) {
+    return report_failure(
+        "it is not deterministic: two calls with the same block gave different outputs. A filter "
+        "must write every output, and may not use random numbers, clocks or values of earlier "
+        "calls");
+  }
+  batches_until_check_ = kBatchesPerDeterminismCheck;
+  return {};
 }
 
 Status Process::run_request(Request request, std::int64_t block_count) {

@@ -32,6 +32,14 @@ struct ProcessOptions {
   [[nodiscard]] std::size_t get_total_bytes(std::size_t value_count) const;
 };
 
+/// The values that a filter writes for the rows of a BlockLayout.
+struct OutputShape {
+  std::int64_t plane_count = 0;
+  std::int64_t column_count = 0;
+  /// They are the state of a reducer, which is zero so far.
+  bool is_state = false;
+};
+
 /// A confined child process that has loaded a filter. Any fault of the filter gives
 /// ErrorCode::filter_failed and ends the process. For one thread at a time.
 class Process {
@@ -52,6 +60,10 @@ class Process {
   /// time of the process.
   [[nodiscard]] Result<std::chrono::nanoseconds> process_batch(const BlockLayout& rows,
                                                                const BatchLayout& batch);
+
+  /// Runs the first block of a batch twice, and fails if its outputs differ. They are zero
+  /// afterwards. Does nothing if few batches have run since the last check.
+  [[nodiscard]] Status check_determinism(BlockLayout rows, BatchLayout batch, OutputShape shape);
 
   [[nodiscard]] std::span<BatchStep> get_batch_steps() const { return control_->steps; }
 
@@ -89,6 +101,7 @@ class Process {
   ControlBlock* control_ = nullptr;
   std::span<double> values_;
   std::chrono::nanoseconds cpu_time_at_last_reply_{0};
+  std::int64_t batches_until_check_ = 0;
 };
 
 }  // namespace nearcut::sandbox

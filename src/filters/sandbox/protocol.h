@@ -13,7 +13,7 @@
 
 namespace nearcut::sandbox {
 
-inline constexpr std::uint64_t kProtocolVersion = 3;
+inline constexpr std::uint64_t kProtocolVersion = 4;
 inline constexpr const char* kHostName = "nearcut-filter-host";
 
 /// The only descriptors that the host inherits.
@@ -78,6 +78,10 @@ struct BatchLayout {
   std::int64_t latitude_offset = 0;
   std::int64_t longitude_offset = 0;
   double level = 0;
+  /// If true, each row is the series of one cell. Its inputs are doubles already, so `input_count`
+  /// is 0, and the longitudes too have one element per row.
+  bool has_series = false;
+  std::int64_t coordinate_offset = 0;
 
   /// `row` counts from the first row of the halo.
   [[nodiscard]] MutableColumn get_packed_row(double* shared_values, std::int64_t input_index,

@@ -1,300 +1,64 @@
+// Parses, binds and plans the filters whose code runs in the sandbox.
+
 #include "filters/sandbox/registered_filter.h"
 
 #include <algorithm>
-#include <climits>
-#include <cstring>
+#include <nlohmann/json.hpp>
 
-#include "filters/common/axis_mapping.h"
-#include "filters/common/deterministic_math.h"
-#include "filters/common/output_buffer.h"
+#include "base/base64.h"
 #include "filters/common/variables.h"
-#include "filters/sandbox/copy_kernels.h"
-#include "filters/sandbox/shared_layout.h"
-#include "grid/axis_factory.h"
+#include "filters/sandbox/sandboxed_plan.h"
+#include "filters/time/time_axis.h"
+#include "grid/axis_kind.h"
 
 namespace nearcut {
 namespace {
 
-using sandbox::kMergedValueCount;
-using sandbox::PlaneSet;
-using sandbox::Request;
-
-/// The cells that are copied out of shared memory and passed on at once, while in the L1 cache.
-constexpr std::int64_t kCopiedCellCount = 2048;
-/// A slow filter gets fewer time steps per batch, because work is preempted only between batches.
-constexpr std::chrono::nanoseconds kMaxBatchCpuTime = std::chrono::milliseconds(4);
-
-class RegisteredPlan final : public FilterPlan {
- public:
-  RegisteredPlan(Schema output_schema, FilterManifest filter_manifest)
-      : FilterPlan(std::move(output_schema)), manifest(std::move(filter_manifest)) {}
-
-  std::vector<Region> get_input_regions(const Region& output_region) const override {
-    Region region = add_halo(output_region, input_grid, manifest.halo);
-    if (manifest.is_reducer()) {
-      region.time = {0, input_grid.time->size()};
-    }
-    return {region};
-  }
-
-  std::unique_ptr<Filter> create_filter() const override;
-
-  std::size_t get_external_memory_bytes() const override {
-    return program->options.get_total_bytes(0);
-  }
-
-  MergeAxes get_merge_axes() const override { return {.time = manifest.is_reducer()}; }
-
-  std::size_t get_partial_bytes(const Region& output_region) const override {
-    return manifest.state_count * output_region.get_cell_count() * sizeof(double);
-  }
-
-  Status merge_partials(const Region& output_region, MutableByteSpan left,
-                        ByteSpan right) const override {
-    NEARCUT_ASSIGN_OR_RETURN(sandbox::PooledProcess pooled,
-                             pool->acquire_process(program, kMergedValueCount,
-                                                   /*is_reserved=*/false));
-    const std::int64_t cell_count = output_region.get_cell_count();
-    const std::int64_t cells_per_request = kMergedValueCount / 2 / manifest.state_count;
-    for (std::int64_t cell = 0; cell < cell_count; cell += cells_per_request) {
-      NEARCUT_RETURN_IF_ERROR(merge_cells(*pooled.process,
-                                          std::min(cells_per_request, cell_count - cell),
-                                          cell_count, reinterpret_cast<double*>(left.data()) + cell,
-                                          reinterpret_cast<const double*>(right.data()) + cell));
-    }
-    pool->release_process(std::move(pooled));
-    return {};
-  }
-
+struct SandboxedParameters {
   FilterManifest manifest;
-  Grid input_grid;
-  std::vector<std::size_t> input_indices;
-  std::vector<DataType> input_types;
-  std::shared_ptr<const sandbox::Program> program;
+  sandbox::CodeLoader load_code;
   std::shared_ptr<sandbox::ProcessPool> pool;
-
- private:
-  Status merge_cells(sandbox::Process& process, std::int64_t cell_count, std::int64_t plane_stride,
-                     double* left, const double* right) const {
-    const sandbox::BlockLayout block{
-        .row_count = 1,
-        .column_count = cell_count,
-        .inputs = {0, cell_count, cell_count},
-        .outputs = {manifest.state_count * cell_count, cell_count, cell_count}};
-    double* const values = process.get_values().data();
-    for (std::int64_t index = 0; index < manifest.state_count; ++index) {
-      std::copy_n(right + index * plane_stride, cell_count,
-                  values + block.inputs.get_offset(index));
-      std::copy_n(left + index * plane_stride, cell_count,
-                  values + block.outputs.get_offset(index));
-    }
-    NEARCUT_RETURN_IF_ERROR(process.call_filter(Request::merge, block));
-    for (std::int64_t index = 0; index < manifest.state_count; ++index) {
-      std::copy_n(values + block.outputs.get_offset(index), cell_count,
-                  left + index * plane_stride);
-    }
-    return {};
-  }
+  std::vector<std::string> variable_names;
+  std::vector<double> values;
+  std::optional<PeriodUnit> resample_unit;
 };
 
-/// Collects packed rows in shared memory, and calls the process for each batch of them.
-class RegisteredFilter final : public Filter {
- public:
-  explicit RegisteredFilter(const RegisteredPlan& plan)
-      : plan_(plan), manifest_(plan.manifest), output_buffer_(plan.get_output_schema()) {}
-  ~RegisteredFilter() override { plan_.pool->release_process(std::move(pooled_)); }
-
-  void allocate_scratch(const Region& output_region, Arena& arena) override {
-    region_ = output_region;
-    source_region_ = plan_.get_input_regions(region_).front();
-    layout_ = sandbox::SharedLayout(manifest_, plan_.input_types, region_, source_region_);
-    max_value_count_ = std::max(max_value_count_, layout_.value_count);
-    output_buffer_.allocate_rows(region_, arena);
-    // Declares the shared memory. These pages of the arena are never accessed.
-    std::ignore = arena.allocate_array<double>(layout_.value_count);
+/// A filter with one input also applies to a variable of another name, if that is unambiguous.
+Result<std::vector<std::size_t>> select_single_input(const FilterManifest& manifest,
+                                                     const Schema& schema) {
+  const Result<std::size_t> named_index = find_variable(schema, manifest.input_names.front());
+  if (!named_index) {
+    return select_variables(schema, {});
   }
-
-  Status init(const Region&) override {
-    if (!pooled_.process) {
-      NEARCUT_ASSIGN_OR_RETURN(pooled_, plan_.pool->acquire_process(plan_.program, max_value_count_,
-                                                                    /*is_reserved=*/true));
-      values_ = pooled_.process->get_values().data();
-    }
-    std::fill(values_ + layout_.decoded_planes.offset, values_ + layout_.outputs.offset, kNan);
-    std::fill(values_ + layout_.state.offset, values_ + layout_.value_count, 0);
-    write_coordinates(*plan_.input_grid.lat, region_.lat, values_ + layout_.batch.latitude_offset);
-    write_coordinates(*plan_.input_grid.lon, region_.lon, values_ + layout_.batch.longitude_offset);
-    max_step_count_ = layout_.batch.step_count;
-    return {};
+  const std::string& name = schema.variables[*named_index].name;
+  const auto output = std::ranges::find(schema.variables, true, &StreamVariable::is_output);
+  if (!schema.variables[*named_index].is_output && output != schema.variables.end()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter '{}' calls its input '{}', but the query selects '{}'; name one of "
+                      "them in the filter's 'variables'",
+                      manifest.name, name, output->name);
   }
-
-  Status process(std::size_t, const Buffer& input, BufferSink& output) override {
-    // The first and last buffer of a time step also supply the missing rows beyond the axis.
-    IndexRange rows = input.lat;
-    if (rows.begin == source_region_.lat.begin) {
-      rows.begin = region_.lat.begin - manifest_.halo;
-      start_step(input, region_.lat.begin);
-    }
-    if (rows.end == source_region_.lat.end) {
-      rows.end = region_.lat.end + manifest_.halo;
-    }
-    while (batch_rows_.end < region_.lat.end && rows.end >= batch_rows_.end + manifest_.halo) {
-      const std::int64_t end_row = batch_rows_.end + manifest_.halo;
-      write_input_rows(input, {std::exchange(rows.begin, end_row), end_row});
-      NEARCUT_RETURN_IF_ERROR(process_batch(output));
-      keep_halo_rows();
-      start_step(input, batch_rows_.end);
-    }
-    write_input_rows(input, rows);
-    const bool is_full =
-        input.lat.end == source_region_.lat.end && batch_steps_.size() >= max_step_count_;
-    return is_full ? process_batch(output) : Status();
-  }
-
-  Status end_input(BufferSink& output) override {
-    return batch_steps_.empty() ? Status() : process_batch(output);
-  }
-
-  Status finalize(BufferSink& output) override {
-    if (!manifest_.is_reducer()) {
-      return {};
-    }
-    return for_each_buffer(region_, [&](std::int64_t time_index, IndexRange rows) -> Status {
-      NEARCUT_RETURN_IF_ERROR(pooled_.process->call_filter(
-          Request::finalize, {rows.size(), region_.lon.size(), get_state(rows), layout_.outputs}));
-      return write_output_rows(layout_.outputs, time_index, rows, output);
-    });
-  }
-
-  MutableByteSpan get_partial() override {
-    return std::as_writable_bytes(
-        std::span(values_ + layout_.state.offset, values_ + layout_.value_count));
-  }
-
- private:
-  void write_coordinates(const Axis& axis, IndexRange range, double* first_cell) const {
-    for (std::int64_t index = range.begin - manifest_.halo; index < range.end + manifest_.halo;
-         ++index) {
-      const std::int64_t wrapped_index = wrap_index(index, axis.size());
-      first_cell[index - range.begin] =
-          axis.is_periodic || index == wrapped_index ? axis.values[wrapped_index] : kNan;
-    }
-  }
-
-  /// Adds the time step of `input` to the batch.
-  void start_step(const Buffer& input, std::int64_t first_row) {
-    batch_rows_ = intersect_ranges({first_row, first_row + layout_.batch_row_count}, region_.lat);
-    sandbox::BatchStep& step = pooled_.process->get_batch_steps()[batch_steps_.size()];
-    batch_steps_ = {input.time_index - batch_steps_.size(), input.time_index + 1};
-    step.time = plan_.input_grid.time->values[input.time_index];
-    for (std::int64_t index = 0; index < manifest_.input_count; ++index) {
-      const Column& column = input.columns[plan_.input_indices[index]];
-      step.packings[index] = {column.scale, column.offset};
-    }
-  }
-
-  PlaneSet get_state(IndexRange rows) const {
-    return layout_.state.shift_origin(rows.begin - region_.lat.begin);
-  }
-
-  /// Those of `rows` that `input` lacks are missing.
-  void write_input_rows(const Buffer& input, IndexRange rows) {
-    const IndexRange present_rows = intersect_ranges(rows, input.lat);
-    const std::int64_t row_word_count = get_row_word_count(input.lon.size());
-    for (std::int64_t index = 0; index < manifest_.input_count; ++index) {
-      const auto get_target = [&](std::int64_t row) {
-        return layout_.batch.get_packed_row(values_, index, batch_steps_.size() - 1,
-                                            row - batch_rows_.begin + manifest_.halo);
-      };
-      if (present_rows != rows) {
-        std::fill_n(get_target(rows.begin).validity, rows.size() * row_word_count, 0);
-      }
-      if (!present_rows.empty()) {
-        sandbox::export_valid_cells(
-            get_buffer_row(input, plan_.input_indices[index], present_rows.begin),
-            present_rows.size() * row_word_count, get_target(present_rows.begin));
-      }
-    }
-  }
-
-  /// Moves the rows that the next batch of the same time step needs again.
-  void keep_halo_rows() {
-    const std::int64_t cell_count = 2 * manifest_.halo * layout_.batch.packed_row_stride;
-    for (std::int64_t index = 0; index < manifest_.input_count; ++index) {
-      const MutableColumn source =
-          layout_.batch.get_packed_row(values_, index, 0, batch_rows_.size());
-      const MutableColumn target = layout_.batch.get_packed_row(values_, index, 0, 0);
-      std::memmove(target.values, source.values,
-                   cell_count * get_element_bytes(plan_.input_types[index]));
-      std::memmove(target.validity, source.validity, cell_count / CHAR_BIT);
-    }
-  }
-
-  Status process_batch(BufferSink& output) {
-    const IndexRange steps = std::exchange(batch_steps_, {});
-    sandbox::BatchLayout batch = layout_.batch;
-    batch.step_count = steps.size();
-    batch.latitude_offset += batch_rows_.begin - region_.lat.begin;
-    batch.level = plan_.input_grid.level->values[region_.level_index];
-    const sandbox::BlockLayout rows{
-        batch_rows_.size(), region_.lon.size(), layout_.block_inputs,
-        manifest_.is_reducer() ? get_state(batch_rows_) : layout_.outputs};
-    NEARCUT_ASSIGN_OR_RETURN(const auto cpu_time, pooled_.process->process_batch(rows, batch));
-    max_step_count_ = std::min(layout_.batch.step_count,
-                               steps.size() * kMaxBatchCpuTime.count() / (cpu_time.count() + 1));
-    for (std::int64_t step = 0; step < steps.size() && !manifest_.is_reducer(); ++step) {
-      NEARCUT_RETURN_IF_ERROR(
-          write_output_rows(layout_.outputs.shift_origin(step * batch.output_rows_per_step),
-                            steps.begin + step, batch_rows_, output));
-    }
-    return {};
-  }
-
-  Status write_output_rows(const PlaneSet& planes, std::int64_t time_index, IndexRange plane_rows,
-                           BufferSink& output) {
-    const std::int64_t row_count = divide_rounding_up(kCopiedCellCount, planes.row_stride);
-    for (std::int64_t row = plane_rows.begin; row < plane_rows.end; row += row_count) {
-      const IndexRange rows = intersect_ranges({row, row + row_count}, plane_rows);
-      const std::size_t cell_count = rows.size() * planes.row_stride;
-      for (std::int64_t index = 0; index < std::ssize(manifest_.outputs); ++index) {
-        const MutableColumn column = output_buffer_.get_column(index);
-        set_all_valid(region_.lon.size(), {column.validity, cell_count / kCellsPerValidityWord});
-        sandbox::import_finite_values(
-            {values_ + planes.get_offset(index, row - plane_rows.begin), cell_count}, column);
-      }
-      NEARCUT_RETURN_IF_ERROR(output_buffer_.write_rows(time_index, rows, output));
-    }
-    return {};
-  }
-
-  const RegisteredPlan& plan_;
-  const FilterManifest& manifest_;
-  OutputBuffer output_buffer_;
-  Region region_;
-  Region source_region_;
-  sandbox::SharedLayout layout_;
-  /// The maximum over all regions, which the driver measures before the first init().
-  std::int64_t max_value_count_ = 0;
-  sandbox::PooledProcess pooled_;
-  double* values_ = nullptr;
-  /// The input steps and output rows of the batch that is being filled.
-  IndexRange batch_steps_;
-  IndexRange batch_rows_;
-  std::int64_t max_step_count_ = 0;
-};
-
-std::unique_ptr<Filter> RegisteredPlan::create_filter() const {
-  return std::make_unique<RegisteredFilter>(*this);
+  return std::vector{*named_index};
 }
 
-Result<std::vector<std::size_t>> select_inputs(const FilterManifest& manifest, const Schema& schema,
-                                               const std::vector<std::string>& names) {
+Result<std::vector<std::size_t>> select_inputs(const SandboxedParameters& parameters,
+                                               const Schema& schema) {
+  const FilterManifest& manifest = parameters.manifest;
+  const bool has_names = !parameters.variable_names.empty();
   std::vector<std::size_t> indices;
-  if (names.empty()) {
-    NEARCUT_ASSIGN_OR_RETURN(indices, select_variables(schema, names));
-  }
-  for (const std::string& name : names) {
-    NEARCUT_ASSIGN_OR_RETURN(indices.emplace_back(), find_variable(schema, name));
+  if (!has_names && manifest.input_names.empty()) {
+    NEARCUT_ASSIGN_OR_RETURN(indices, select_variables(schema, {}));
+  } else if (!has_names && manifest.input_count == 1) {
+    NEARCUT_ASSIGN_OR_RETURN(indices, select_single_input(manifest, schema));
+  } else {
+    for (const std::string& name : has_names ? parameters.variable_names : manifest.input_names) {
+      const Result<std::size_t> index = find_variable(schema, name);
+      if (!index && !has_names) {
+        return make_error(index.error().code, "filter '{}': {}; list its inputs in its 'variables'",
+                          manifest.name, index.error().message);
+      }
+      NEARCUT_ASSIGN_OR_RETURN(indices.emplace_back(), index);
+    }
   }
   if (std::ssize(indices) != manifest.input_count) {
     return make_error(ErrorCode::invalid_argument,
@@ -305,20 +69,11 @@ Result<std::vector<std::size_t>> select_inputs(const FilterManifest& manifest, c
   return indices;
 }
 
-struct RegisteredParameters {
-  FilterManifest manifest;
-  sandbox::CodeLoader load_code;
-  std::shared_ptr<sandbox::ProcessPool> pool;
-  std::vector<std::string> variable_names;
-  std::vector<double> values;
-};
-
 /// Returns the indices of the inputs.
-Result<std::vector<std::size_t>> bind_registered_filter(const RegisteredParameters& parameters,
-                                                        Schema& schema) {
+Result<std::vector<std::size_t>> bind_sandboxed_filter(const SandboxedParameters& parameters,
+                                                       Schema& schema) {
   constexpr std::string_view kPlaceholder = "{input}";
-  NEARCUT_ASSIGN_OR_RETURN(auto indices,
-                           select_inputs(parameters.manifest, schema, parameters.variable_names));
+  NEARCUT_ASSIGN_OR_RETURN(auto indices, select_inputs(parameters, schema));
   const StreamVariable& source = schema.variables[indices.front()];
   const std::string source_units = get_text_attribute(source, "units");
   std::vector<StreamVariable> variables;
@@ -330,6 +85,12 @@ Result<std::vector<std::size_t>> bind_registered_filter(const RegisteredParamete
     }
     StreamVariable& variable =
         variables.emplace_back(make_related_variable(source, output.suffix, output.title, units));
+    if (parameters.manifest.omits_input_prefix) {
+      variable.name = output.suffix;
+      if (output.units.empty()) {
+        variable.attributes.erase("units");
+      }
+    }
     variable.is_output = variable.lineage.fills_missing_cells = true;
     // The code may compute a temperature or a difference of two.
     set_variable_scale(variable, VariableScale::unknown);
@@ -341,45 +102,90 @@ Result<std::vector<std::size_t>> bind_registered_filter(const RegisteredParamete
   return indices;
 }
 
-FilterPlanResult create_registered_plan(const RegisteredParameters& parameters,
-                                        const FilterArguments& arguments) {
+Status check_used_coordinates(const FilterManifest& manifest, const Grid& grid) {
+  for (const std::string& name : manifest.used_coordinates) {
+    if (std::ranges::none_of(list_axes(grid), [&](const Axis* axis) {
+          return axis->name == name && (axis->is_dimension || !axis->lower_bounds.empty());
+        })) {
+      return make_error(ErrorCode::invalid_argument,
+                        "filter '{}' uses the coordinate '{}', which is no axis of its input; the "
+                        "dimensions are {}",
+                        manifest.name, name, format_dimension_names(grid));
+    }
+  }
+  return {};
+}
+
+FilterPlanResult create_sandboxed_plan(const SandboxedParameters& parameters,
+                                       const FilterArguments& arguments) {
   const FilterManifest& manifest = parameters.manifest;
   const Schema& input = arguments.input_schema;
-  if (manifest.halo > 0) {
-    NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(input.grid, manifest.name));
-  }
+  NEARCUT_RETURN_IF_ERROR(check_used_coordinates(manifest, input.grid));
   Schema schema = input;
-  NEARCUT_ASSIGN_OR_RETURN(auto indices, bind_registered_filter(parameters, schema));
-  if (manifest.is_reducer()) {
-    schema.grid.time = std::make_shared<Axis>(make_reduced_axis(*schema.grid.time));
-    schema.time_boundaries.resize(1);
+  SandboxedCall call{.manifest = manifest, .input_grid = input.grid, .pool = parameters.pool};
+  NEARCUT_ASSIGN_OR_RETURN(call.input_indices, bind_sandboxed_filter(parameters, schema));
+  for (const std::size_t index : call.input_indices) {
+    call.input_types.push_back(input.variables[index].column_type);
   }
-  arguments.normal_form.add_values("code", manifest.code_sha256);
-  arguments.normal_form.add_list("variables", indices);
-  arguments.normal_form.add_list("parameters", parameters.values);
-  auto plan = std::make_unique<RegisteredPlan>(std::move(schema), manifest);
-  plan->input_grid = input.grid;
-  for (const std::size_t index : indices) {
-    plan->input_types.push_back(input.variables[index].column_type);
-  }
-  plan->input_indices = std::move(indices);
-  plan->program = std::make_shared<sandbox::Program>(sandbox::Program{
+  call.program = std::make_shared<sandbox::Program>(sandbox::Program{
       {manifest.name, manifest.code_bytes, manifest.memory_bytes, parameters.values},
       manifest.code_sha256,
       parameters.load_code});
-  plan->pool = parameters.pool;
-  return plan;
+  NormalForm& form = arguments.normal_form;
+  form.add_values("code", manifest.code_sha256);
+  form.add_list("variables", call.input_indices);
+  form.add_list("parameters", parameters.values);
+  // The code of `apply` does not imply its declaration.
+  form.add_values("shape", manifest.halo, manifest.state_count, manifest.outputs.size(),
+                  manifest.series_axis, manifest.keeps_axis);
+  if (manifest.series_axis == SeriesAxis::none) {
+    return create_block_plan(std::move(call), std::move(schema));
+  }
+  std::optional<GroupedTime> periods;
+  if (parameters.resample_unit) {
+    NEARCUT_RETURN_IF_ERROR(check_time_axis(input.grid, "'resample'"));
+    NEARCUT_ASSIGN_OR_RETURN(periods, group_by_period(input.grid, *parameters.resample_unit));
+    form.add_values("resample", *parameters.resample_unit);
+  }
+  return create_series_plan(std::move(call), std::move(schema), std::move(periods));
 }
 
-std::vector<double> read_parameter_values(const FilterManifest& manifest,
-                                          JsonObjectReader& reader) {
-  std::vector<double> values;
-  values.reserve(manifest.parameters.size());
+/// Reads the remaining members of `parameters`, which has its manifest, code and pool.
+LogicalFilter parse_sandboxed_filter(SandboxedParameters parameters, JsonObjectReader& reader) {
+  const FilterManifest& manifest = parameters.manifest;
+  parameters.variable_names = read_variable_names(reader);
   for (const auto& [name, default_value] : manifest.parameters) {
-    values.push_back(default_value ? reader.get_optional<double>(name).value_or(*default_value)
-                                   : reader.get_required<double>(name));
+    parameters.values.push_back(default_value
+                                    ? reader.get_optional<double>(name).value_or(*default_value)
+                                    : reader.get_required<double>(name));
   }
-  return values;
+  if (manifest.series_axis == SeriesAxis::time) {
+    parameters.resample_unit = read_resample_unit(reader);
+  }
+  LogicalFilter filter{
+      .traits = {.is_external = true, .combines_cells = true, .halo = manifest.halo},
+      .referenced_names =
+          parameters.variable_names.empty() ? manifest.input_names : parameters.variable_names};
+  return make_logical_filter(std::move(filter), std::move(parameters), create_sandboxed_plan,
+                             bind_sandboxed_filter);
+}
+
+Result<LogicalFilter> parse_applied_filter(const std::shared_ptr<sandbox::ProcessPool>& pool,
+                                           JsonObjectReader& reader) {
+  const Json* declaration = reader.find_member("declaration");
+  const auto code_text = reader.get_optional<std::string>("code");
+  // It documents the computation in outputs and job records.
+  std::ignore = reader.get_optional<std::string>("source");
+  if (declaration == nullptr || !code_text) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'apply': 'declaration' and 'code' are required; Query.apply() of the "
+                      "Python client writes them");
+  }
+  NEARCUT_ASSIGN_OR_RETURN(std::string bytes, decode_base64(*code_text));
+  NEARCUT_ASSIGN_OR_RETURN(FilterManifest manifest, parse_filter_declaration(*declaration, bytes));
+  const auto code = std::make_shared<const std::string>(std::move(bytes));
+  return parse_sandboxed_filter(
+      {std::move(manifest), [code] { return Result<std::string>(*code); }, pool}, reader);
 }
 
 }  // namespace
@@ -387,16 +193,14 @@ std::vector<double> read_parameter_values(const FilterManifest& manifest,
 FilterDefinition define_registered_filter(const FilterManifest& manifest, std::int64_t version,
                                           const sandbox::CodeLoader& load_code,
                                           const std::shared_ptr<sandbox::ProcessPool>& pool) {
-  const auto parse_parameters = [=](JsonObjectReader& reader) {
-    const std::vector<std::string> names = read_variable_names(reader);
-    return make_logical_filter(
-        {.traits = {.is_external = true, .combines_cells = true, .halo = manifest.halo},
-         .referenced_names = names},
-        RegisteredParameters{manifest, load_code, pool, names,
-                             read_parameter_values(manifest, reader)},
-        create_registered_plan, bind_registered_filter);
-  };
-  return {manifest.name, parse_parameters, version};
+  return {manifest.name,
+          std::bind_front(parse_sandboxed_filter, SandboxedParameters{manifest, load_code, pool}),
+          version};
+}
+
+FilterDefinition define_applied_filter(const std::shared_ptr<sandbox::ProcessPool>& pool) {
+  return {std::string(kAppliedFilterName), std::bind_front(parse_applied_filter, pool),
+          /*version=*/1};
 }
 
 }  // namespace nearcut

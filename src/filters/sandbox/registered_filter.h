@@ -11,4 +11,8 @@ namespace nearcut {
     const FilterManifest& manifest, std::int64_t version, const sandbox::CodeLoader& load_code,
     const std::shared_ptr<sandbox::ProcessPool>& pool);
 
+/// Defines the filter kAppliedFilterName, whose parameters hold its library and its declaration.
+[[nodiscard]] FilterDefinition define_applied_filter(
+    const std::shared_ptr<sandbox::ProcessPool>& pool);
+
 }  // namespace nearcut

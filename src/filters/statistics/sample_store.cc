@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "filters/common/deterministic_math.h"
-
 namespace nearcut {
 
 void SampleStore::allocate_samples(DataType type, std::int64_t sample_count, std::int64_t row_count,
@@ -31,24 +29,13 @@ void SampleStore::store_rows(std::int64_t sample_index, IndexRange rows, const C
   }
 }
 
-std::uint64_t SampleStore::load_block(IndexRange samples, std::int64_t first_cell) {
-  return visit_data_type(type_, [&]<typename T>(T) {
-    std::uint64_t valid_cells = 0;
-    for (std::int64_t sample = samples.begin; sample < samples.end; ++sample) {
-      const std::size_t index = sample * sample_stride_ + first_cell;
-      const T* stored = reinterpret_cast<const T*>(values_.data()) + index;
-      const std::uint64_t bits = validity_[index / kBlockWidth];
-      const double scale = packings_[sample].scale;
-      const double offset_by_validity[] = {kNan, packings_[sample].offset};
-      valid_cells |= bits;
-#pragma GCC unroll 8
-      for (std::int64_t cell = 0; cell < kBlockWidth; ++cell) {
-        series_[cell * get_series_stride() + sample - samples.begin] =
-            static_cast<double>(stored[cell]) * scale + offset_by_validity[(bits >> cell) & 1];
-      }
-    }
-    return valid_cells;
-  });
+std::uint64_t SampleStore::load_block(IndexRange samples, std::int64_t row, std::int64_t first_x,
+                                      double* series, std::int64_t series_stride) const {
+  const std::int64_t first_cell = samples.begin * sample_stride_ + row * row_stride_ + first_x;
+  return transpose_samples(
+      {type_, &values_[first_cell * get_element_bytes(type_)], &validity_[first_cell / kBlockWidth],
+       sample_stride_, packings_.subspan(samples.begin, samples.size())},
+      series, series_stride);
 }
 
 }  // namespace nearcut

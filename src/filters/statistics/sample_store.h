@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <span>
 
-#include "filters/common/columns.h"
+#include "filters/statistics/sample_transposition.h"
 
 namespace nearcut {
 
@@ -11,6 +11,9 @@ namespace nearcut {
 /// series per cell.
 class SampleStore {
  public:
+  /// The cells of one validity byte.
+  static constexpr std::int64_t kBlockWidth = kTransposedCellCount;
+
   void allocate_samples(DataType type, std::int64_t sample_count, std::int64_t row_count,
                         std::int64_t width, Arena& arena);
 
@@ -22,7 +25,8 @@ class SampleStore {
   template <typename Visitor>
   void visit_series(IndexRange samples, std::int64_t row, const Visitor& visitor) {
     for (std::int64_t first_x = 0; first_x < width_; first_x += kBlockWidth) {
-      const std::uint64_t valid_cells = load_block(samples, row * row_stride_ + first_x);
+      const std::uint64_t valid_cells =
+          load_block(samples, row, first_x, series_.data(), get_series_stride());
       for (std::int64_t cell = 0; cell < kBlockWidth; ++cell) {
         if (get_bit(&valid_cells, cell)) {
           visitor(first_x + cell, series_.subspan(cell * get_series_stride(), samples.size()));
@@ -31,20 +35,14 @@ class SampleStore {
     }
   }
 
+  /// Writes such series of kBlockWidth cells, `series_stride` apart, and returns a bit for each
+  /// cell that has a valid sample. `first_x` is a multiple of kBlockWidth.
+  std::uint64_t load_block(IndexRange samples, std::int64_t row, std::int64_t first_x,
+                           double* series, std::int64_t series_stride) const;
+
  private:
-  /// The cells of one validity byte.
-  static constexpr std::int64_t kBlockWidth = 8;
-
-  struct SamplePacking {
-    double scale;
-    double offset;
-  };
-
   /// Is odd, so that the series of a block do not compete for the same cache sets.
   [[nodiscard]] std::int64_t get_series_stride() const { return sample_count_ | 1; }
-
-  /// Fills `series_`, and returns a bit for each cell that has a valid sample.
-  std::uint64_t load_block(IndexRange samples, std::int64_t first_cell);
 
   DataType type_ = DataType::float64;
   std::int64_t width_ = 0;

@@ -84,7 +84,12 @@ void Coordinator::handle_result_frame(const std::string& node_id, const wire::Fr
     return;
   }
   has_input_ = true;
-  if (!segments_.handle_result_frame(*execution, header.frame_index(), std::move(frame))) {
+  if (segments_.would_splice_results(*execution, header)) {
+    finish_job({make_error(ErrorCode::filter_failed,
+                           "a filter of the query is not deterministic: two executions of result "
+                           "segment {} gave different values",
+                           job_.description.get_tile_index(execution->subtree.segment_id))});
+  } else if (!segments_.handle_result_frame(*execution, header, std::move(frame))) {
     drop_session(*execution->route.node);
   }
 }

@@ -102,8 +102,16 @@ void SegmentTable::handle_scan_offer(const ScanOffer& offer) {
   }
 }
 
-bool SegmentTable::handle_result_frame(Execution& execution, std::int64_t frame_index,
+bool SegmentTable::would_splice_results(const Execution& execution,
+                                        const wire::Frame& header) const {
+  const Segment& segment = segments_.at(execution.subtree.segment_id);
+  return header.frame_index() == segment.next_frame_index && segment.checksum &&
+         header.preceding_checksum() != *segment.checksum;
+}
+
+bool SegmentTable::handle_result_frame(Execution& execution, const wire::Frame& header,
                                        Block frame) {
+  const std::int64_t frame_index = header.frame_index();
   Segment& segment = segments_.at(execution.subtree.segment_id);
   const bool is_duplicate = frame_index < segment.next_frame_index;
   const std::size_t frame_bytes = frame.size();
@@ -114,6 +122,7 @@ bool SegmentTable::handle_result_frame(Execution& execution, std::int64_t frame_
   execution.has_output = true;
   if (!is_duplicate) {
     ++segment.next_frame_index;
+    segment.checksum = header.checksum();
     segment.progress_time = job_.node.now;
     job_.statistics.result_bytes += frame_bytes;
   }
@@ -653,6 +662,7 @@ void SegmentTable::reset_segment(Segment& segment) {
              std::move(segment.tree),
              segment.is_edge,
              segment.next_frame_index,
+             segment.checksum,
              segment.is_delivered,
              segment.finalization_failure_count,
              segment.compute_duration};

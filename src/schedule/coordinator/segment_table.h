@@ -38,8 +38,11 @@ class SegmentTable : private TaskOwner {
   void handle_withdrawn_scan(const Session& node, const ScanKey& key) {
     offers_.remove_offer(node, key);
   }
+  /// Returns whether the frame would follow frames that differ from those of its own execution.
+  [[nodiscard]] bool would_splice_results(const Execution& execution,
+                                          const wire::Frame& header) const;
   /// Returns false if earlier frames of the execution were lost.
-  [[nodiscard]] bool handle_result_frame(Execution& execution, std::int64_t frame_index,
+  [[nodiscard]] bool handle_result_frame(Execution& execution, const wire::Frame& header,
                                          Block frame);
   /// Completes the execution if all its nodes have finished and all its frames have arrived.
   void handle_execution_progress(const Execution& execution);
@@ -72,6 +75,8 @@ class SegmentTable : private TaskOwner {
     MergeTree tree;
     bool is_edge = false;
     std::int64_t next_frame_index = 0;
+    /// The wire::Frame::checksum of the last delivered frame, if there is one.
+    std::optional<std::uint32_t> checksum;
     bool is_delivered = false;
     int finalization_failure_count = 0;
     /// The longest time from a grant of slots to the root.

@@ -1,7 +1,18 @@
 #include "schedule/worker/worker_execution.h"
 
+#include "base/hash.h"
+#include "result/compressed_buffer.h"
+
 namespace nearcut::schedule {
 namespace {
+
+/// The result does not depend on the compression of `frame`.
+std::uint32_t extend_checksum(std::uint32_t preceding_checksum, ByteSpan frame) {
+  const std::uint32_t checksum = is_compressed_frame(frame)
+                                     ? parse_compressed_buffer(frame).value().header.checksum
+                                     : compute_crc32c(frame);
+  return compute_crc32c(std::as_bytes(std::span(&checksum, 1)), preceding_checksum);
+}
 
 std::size_t get_output_bytes(const JobDescription& job, const Work& work) {
   return work.output == WorkOutput::partial
@@ -201,6 +212,11 @@ void WorkerExecution::consume_frame() {
 
 void WorkerExecution::write_frame(Block frame) {
   is_blocked_ = !retains_partial();
+  if (work_.output == WorkOutput::result &&
+      job_->description->get_chain_profile().has_external_filter) {
+    frame_checksums_.resize(written_count_ + 1);
+    frame_checksums_.push_back(extend_checksum(frame_checksums_.back(), frame.get_bytes()));
+  }
   if (written_count_++ < command_.first_frame_index() || owner_ == Owner::none) {
     return;
   }
@@ -332,6 +348,10 @@ void WorkerExecution::send_frame(SharedBlock frame) {
       is_result ? *envelope.mutable_result_frame() : *envelope.mutable_worker_frame();
   header.set_execution_id(get_execution_id());
   header.set_frame_index(command_.first_frame_index() + sent_count_++);
+  if (!frame_checksums_.empty()) {
+    header.set_preceding_checksum(frame_checksums_.at(header.frame_index()));
+    header.set_checksum(frame_checksums_.at(header.frame_index() + 1));
+  }
   if (command_.segment_epoch() != 0) {
     header.mutable_partial()->set_segment_epoch(command_.segment_epoch());
     *header.mutable_partial()->mutable_subtree() = command_.subtree();

@@ -149,6 +149,8 @@ class WorkerExecution {
   /// Shared with the running work. Null unless the client accepts compressed frames.
   std::shared_ptr<std::atomic<ResultCompression>> compression_;
   std::int64_t written_count_ = 0;
+  /// Element i is the checksum of the first i result frames. Empty unless the job needs them.
+  std::vector<std::uint32_t> frame_checksums_;
   std::deque<SharedBlock> outbox_;
   std::size_t outbox_bytes_ = 0;
   std::size_t transport_bytes_ = 0;
