@@ -52,9 +52,12 @@ An independent reviewer (a model) paused random nodes for 1 to 3 s under the new
 
 | Test | Cause | Change |
 |---|---|---|
-| `test_backup_has_finished_and_unfinished_jobs`; 3 of 109 runs without pauses | A job that ran between the restore and its gateway's restart left a shard of an abandoned attempt on one node. The three datasets had both replicas. | It compares the shards of each dataset. |
+| `test_backup_has_finished_and_unfinished_jobs`; 3 of 109 runs without pauses | A job that ran between the restore and its gateway's restart left a shard of an abandoned attempt on one node. The three datasets had both replicas. | It compares the shards of each dataset, and waits until garbage collection has removed all others. |
 | `test_files_of_a_failed_disk_go_to_all_other_disks` | Groups moved during the ingest, and nobody repairs a moved file | It waits until those are collected. |
-| The step `queued` of the jobs' fault tests | Probably the query that held the slot had failed | The set-up tries three times. |
+| The step `queued` of the jobs' fault tests | Probably the query that held the slot had failed | The set-up tries up to three times, but only after it has read that query's failure. |
 | `test_a_purge_frees_disks_that_a_repair_has_filled` | One step of the set-up took 28% of a disk | Steps of 7% |
+| `test_openapi.py`, and two tests of `clients/test_detached_jobs.py` | A list lacks the finished detached jobs if etcd needs over 2 s | They wait for `has_history`, and assert once. |
+| `test_job_waits_for_unreadable_segments_...` | The first reason for waiting may name only one of the two killed nodes | It waits for a reason that names both. |
 
-Two assertions of `tests/clients/test_detached_jobs.py` still fail if etcd needs over 2 s for a list of jobs.
+A second reviewer (a model) found the first versions of three of these changes weaker than the tests that they replaced: the set-up tried again
+whatever the reason, leaked shards went unnoticed, and a job that one complete list omitted could appear in the next. The table has their corrections.

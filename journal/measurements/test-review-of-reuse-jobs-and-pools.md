@@ -63,3 +63,8 @@ paused for 1 to 3 s, with gaps of 0.2 to 1.5 s. etcd was not paused. One run fin
 three replicas. `test_replica_counts.py` checks the third, but without faults.
 Under the pauses, its cases `two_nodes` and `one_of_two_racks` passed, in 81 s and 146 s. `rack_and_node` ran only without the
 filter host, and had no violation except the failed registrations.
+
+## Since then
+
+`tests/faults/test_reuse.py` runs the workload of the fault tests with the cache on, beside corrections and six faults, one of which restores a disk with stale entries.
+It failed, as it should, when the generation was left out of the keys.
