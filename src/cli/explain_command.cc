@@ -45,6 +45,16 @@ Table make_stage_table(const Json& plan) {
   return rows;
 }
 
+Table make_input_table(const Json& plan) {
+  Table rows = {{"INPUT", "MODE", "DATASET", "SELECTED", "DIMENSIONS"}};
+  for (const Json& input : plan.at("inputs")) {
+    rows.push_back({input.at("name"), input.at("mode"), input.value("dataset", "-"),
+                    format_byte_size(input.value("selected_bytes", std::uint64_t{0})),
+                    input.at("dimensions")});
+  }
+  return rows;
+}
+
 Table make_memory_table(const Json& plan) {
   Table rows = {{"MEMORY", "REQUIRED", "SMALLEST POOL", "FITS"}};
   for (const Json& demand : plan.at("memory")) {
@@ -69,6 +79,10 @@ Table make_resource_table(const Json& plan) {
 
 void print_plan(const Json& plan) {
   print_table(make_summary_table(plan));
+  if (!plan.value("inputs", Json::array()).empty()) {
+    fmt::print("\n");
+    print_table(make_input_table(plan));
+  }
   for (const auto make_table : {make_stage_table, make_memory_table, make_resource_table}) {
     fmt::print("\n");
     print_table(make_table(plan));

@@ -10,6 +10,7 @@
 #include "grid/axis_kind.h"
 #include "grid/swath/granule_page.h"
 #include "net/http_exchange.h"
+#include "plan/inputs/planned_input.h"
 #include "schedule/scheduler_context.h"
 #include "service/memory.h"
 
@@ -148,6 +149,10 @@ MemoryDemand make_demand(const Membership& membership, std::string_view pool_nam
   return demand;
 }
 
+double get_used_fraction(const MemoryDemand& demand) {
+  return static_cast<double>(demand.required_bytes) / static_cast<double>(demand.limit_bytes);
+}
+
 MemoryDemand make_work_demand(const WorkMemory& memory, std::size_t plan_bytes,
                               std::size_t metadata_bytes, const Membership& membership) {
   // Work holds its plan and datasets if the plan pool has no room for them.
@@ -157,10 +162,7 @@ MemoryDemand make_work_demand(const WorkMemory& memory, std::size_t plan_bytes,
   };
   return std::ranges::max(make_role_demand(memory.storage_bytes, NodeRole::storage),
                           make_role_demand(memory.compute_bytes, NodeRole::compute), {},
-                          [](const MemoryDemand& demand) {
-                            return static_cast<double>(demand.required_bytes) /
-                                   static_cast<double>(demand.limit_bytes);
-                          });
+                          get_used_fraction);
 }
 
 /// Returns the role of the nodes that merge the partials of `job`, unless both may.
@@ -225,6 +227,19 @@ Result<std::vector<MemoryDemand>> list_memory_demands(const PlannedJob& job,
                                   process_bytes + sandbox::kMergedValueCount * sizeof(double),
                                   find_combiner_role(job)));
   }
+  for (const PlannedInput* input : list_broadcast_inputs(plan)) {
+    NEARCUT_ASSIGN_OR_RETURN(
+        const auto input_demands,
+        list_memory_demands(PlannedJob(input->plan, {}), membership, check_interruption));
+    for (const MemoryDemand& demand : input_demands) {
+      const auto same = std::ranges::find(demands, demand.pool_name, &MemoryDemand::pool_name);
+      if (same == demands.end()) {
+        demands.push_back(demand);
+      } else if (get_used_fraction(demand) > get_used_fraction(*same)) {
+        *same = demand;
+      }
+    }
+  }
   return demands;
 }
 
@@ -280,6 +295,14 @@ std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
         auxiliary_bytes + get_schema_bytes(input) + get_schema_bytes(output) +
         get_input_table_bytes(input.grid, output.grid) +
         kPlanBytesPerOutputAxisByte * (get_axis_bytes(output.grid, input.grid) - auxiliary_bytes);
+    if (stage.traits.joins_columns) {
+      // Its tables have an index or a coordinate for each cell of each axis.
+      byte_count += get_axis_bytes(input.grid) / 2;
+    }
+  }
+  for (const auto& input : plan.inputs) {
+    byte_count += (input->plan ? estimate_plan_memory_bytes(*input->plan) : 0) +
+                  (input->table ? get_block_capacity(input->table->get_byte_count()) : 0);
   }
   return byte_count;
 }
@@ -327,7 +350,11 @@ QueryCost estimate_query_cost(const QueryPlan& plan) {
       used_bytes + kUnselectedByteWeight * (static_cast<double>(plan.chunk_bytes) - used_bytes);
   const double stream_bytes =
       kStreamByteWeight * static_cast<double>(std::ranges::max(plan.stream_bytes));
-  return QueryCost(std::max(input_bytes, stream_bytes) / kAssumedInputBytesPerSecond);
+  QueryCost cost(std::max(input_bytes, stream_bytes) / kAssumedInputBytesPerSecond);
+  for (const auto& input : plan.inputs) {
+    cost += input->plan ? estimate_query_cost(*input->plan) : QueryCost();
+  }
+  return cost;
 }
 
 bool is_small_query(const QueryPlan& plan) {

@@ -1,6 +1,7 @@
 #include "executor/input_probe.h"
 
 #include "grid/time_segments.h"
+#include "plan/inputs/join_plan.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
 #include "stream/buffer_storage.h"
@@ -53,13 +54,20 @@ Status probe_region(const ScanRequest& scan, const Region& region, WorkEnvironme
 
 Status probe_task_input(const QueryPlan& plan, TaskId task, WorkEnvironment& environment) {
   Status status;
-  get_task_pipeline(plan, task).visit_source_regions([&](const Region& region) {
-    for (const Source& source : plan.sources) {
+  const auto probe_sources = [&](const QueryPlan& part, const Region& region, double = 1) {
+    for (const Source& source : part.sources) {
       if (status) {
         status = probe_region(source.scan, to_dataset_region(source, region), environment);
       }
     }
-  });
+  };
+  const Pipeline pipeline = get_task_pipeline(plan, task);
+  pipeline.visit_source_regions([&](const Region& region) { probe_sources(plan, region); });
+  visit_input_reads(pipeline, probe_sources);
+  if (const auto root = get_root_pipeline(plan, plan.get_result_region(task.segment_id));
+      root && task.task_index == 0) {
+    visit_input_reads(*root, probe_sources);
+  }
   return status;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "executor/capacity.h"
+#include "plan/inputs/planned_input.h"
 
 namespace nearcut {
 namespace {
@@ -100,12 +101,15 @@ void PlanCache::retain_plan(RecentPlan plan) {
 
 std::shared_ptr<const PreparedJob> PlanCache::find_plan(const std::string& plan_key) {
   const std::scoped_lock lock(mutex_);
+  std::shared_ptr<const PreparedJob> found;
   for (auto [entry, end] = plans_.equal_range(plan_key); entry != end; ++entry) {
-    if (auto job = entry->second.lock()) {
-      return job;
+    // Of two derivations, only that of a running job has the values that workers fetch.
+    if (auto job = entry->second.lock();
+        job && (!found || !has_broadcast_values(found->get_plan()))) {
+      found = std::move(job);
     }
   }
-  return nullptr;
+  return found;
 }
 
 std::shared_ptr<const Dataset> PlanCache::add_dataset(Dataset dataset, Reservation reservation) {

@@ -11,6 +11,7 @@
 #include "executor/query.pb.h"
 #include "executor/unpinned_job.h"
 #include "filters/sandbox/manifest.h"
+#include "plan/inputs/planned_input.h"
 #include "replica/version_resolver.h"
 
 namespace nearcut {
@@ -25,7 +26,7 @@ constexpr std::size_t kRebuildingThreadCount = 5;
 constexpr std::size_t kServingThreadCount = 2;
 constexpr std::size_t kMaxInlineQueryBytes = 4 * kKibibyte;
 /// Whole texts for all nodes at once would fill the queue of a slow link, and delay the pings.
-constexpr std::size_t kTextPartBytes = 32 * kKibibyte;
+constexpr std::size_t kPartBytes = 32 * kKibibyte;
 /// All nodes fetch an input at once over one link, and a repetition only adds to its load. The call
 /// ends early if the coordinator is silent or its connection is lost.
 constexpr std::chrono::hours kFetchTimeout{24};
@@ -138,9 +139,52 @@ PlanService::PlanResult PlanService::create_plan(const User& user, std::string q
 
 std::shared_ptr<const PreparedJob> PlanService::find_rebuilt_plan(const JobIdentity& identity) {
   Specification specification;
-  return specification.ParseFromString(identity.specification)
-             ? cache_.find_plan(specification.plan_key())
-             : nullptr;
+  auto job = specification.ParseFromString(identity.specification)
+                 ? cache_.find_plan(specification.plan_key())
+                 : nullptr;
+  return job && has_broadcast_values(job->get_plan()) ? job : nullptr;
+}
+
+std::shared_ptr<const PreparedJob> PlanService::prepare_input_job(
+    const PreparedJob& job, std::shared_ptr<const QueryPlan> plan) {
+  const Specification specification = make_specification(*plan);
+  const std::shared_ptr<PreparedJob> input_job = describe_job(std::move(plan), specification);
+  input_job->reservation = job.reservation;
+  cache_.add_plan(specification.plan_key(), input_job);
+  return input_job;
+}
+
+Status PlanService::fetch_input_tables(const PreparedJob& job, const NodeId& node_id,
+                                       const InterruptionCheck& check_interruption) {
+  if (has_broadcast_values(job.get_plan())) {
+    return {};
+  }
+  Specification specification;
+  specification.ParseFromString(job.specification);
+  query_wire::PlanInputRequest request;
+  request.set_plan_key(specification.plan_key());
+  const std::vector<const PlannedInput*> inputs = list_broadcast_inputs(job.get_plan());
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    InputTable& table = *inputs[index]->table;
+    if (table.find_values()) {
+      continue;
+    }
+    request.set_table_index(index);
+    Block values(table.get_byte_count());
+    std::size_t byte_count = 0;
+    NEARCUT_RETURN_IF_ERROR(fetch_parts(request, node_id, [&](ByteSpan part) -> Status {
+      if (part.size() > values.size() - byte_count) {
+        return make_error(ErrorCode::data_loss, "node '{}' sent more than {} bytes for input '{}'",
+                          node_id, values.size(), inputs[index]->name);
+      }
+      std::ranges::copy(part, values.data() + byte_count);
+      byte_count += part.size();
+      return check_interruption ? check_interruption() : Status();
+    }));
+    values.truncate(byte_count);
+    NEARCUT_RETURN_IF_ERROR(table.set_values(std::move(values)));
+  }
+  return {};
 }
 
 void PlanService::rebuild_plan(const std::shared_ptr<const JobIdentity>& identity,
@@ -270,14 +314,18 @@ PlanService::PlanResult PlanService::plan_from_specification(
     return make_error(ErrorCode::data_loss, "node '{}' sent a malformed plan specification",
                       remote_job.coordinator_node_id);
   }
+  const auto fetch_tables = [&](const PreparedJob& job) {
+    return fetch_input_tables(job, remote_job.coordinator_node_id, check_interruption);
+  };
   if (auto job = cache_.find_plan(specification.plan_key())) {
-    return job;
+    return fetch_tables(*job).map([&] { return job; });
   }
   NEARCUT_ASSIGN_OR_RETURN(JobDatasets datasets,
                            pin_datasets(specification, remote_job.coordinator_node_id));
   NEARCUT_ASSIGN_OR_RETURN(const auto plan,
                            derive_plan(specification, remote_job, datasets, check_interruption));
   const std::shared_ptr<PreparedJob> job = make_job(plan, specification, std::move(datasets));
+  NEARCUT_RETURN_IF_ERROR(fetch_tables(*job));
   if (job->is_temporary) {
     cache_.keep_last_unpinned_plan(job);
   } else if (!has_registered_filter(*plan)) {
@@ -335,9 +383,8 @@ Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
   return plan;
 }
 
-std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPlan> plan,
-                                                   const Specification& specification,
-                                                   JobDatasets datasets) {
+std::shared_ptr<PreparedJob> PlanService::describe_job(std::shared_ptr<const QueryPlan> plan,
+                                                       const Specification& specification) {
   const auto locate_replicas =
       [this, dataset = plan->sources.front().scan.dataset](SegmentPosition position) {
         // The tasks of a run share one scan, so they need the same first replica.
@@ -349,6 +396,13 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
     job->restrict_to_storage_nodes();
   }
   job->specification = specification.SerializeAsString();
+  return job;
+}
+
+std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPlan> plan,
+                                                   const Specification& specification,
+                                                   JobDatasets datasets) {
+  std::shared_ptr<PreparedJob> job = describe_job(std::move(plan), specification);
   job->pinned_datasets = std::move(datasets.pinned_datasets);
   job->unpinned_dataset_bytes = datasets.unpinned_bytes;
   if (auto reservation =
@@ -403,17 +457,28 @@ Result<std::string> PlanService::fetch_query_text(const Specification& specifica
   query_wire::PlanInputRequest request;
   request.set_plan_key(specification.plan_key());
   std::string text;
+  NEARCUT_RETURN_IF_ERROR(fetch_parts(std::move(request), coordinator_node_id, [&](ByteSpan part) {
+    text += as_string_view(part);
+    return Status();
+  }));
+  return text;
+}
+
+Status PlanService::fetch_parts(query_wire::PlanInputRequest request,
+                                const NodeId& coordinator_node_id,
+                                const std::function<Status(ByteSpan)>& consume_part) {
+  request.set_part_offset(0);
   while (true) {
-    request.set_text_offset(text.size());
     NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response, retry_fetch([&] {
                                return fetch_plan_input(request, coordinator_node_id);
                              }));
     NEARCUT_ASSIGN_OR_RETURN(const auto header,
                              parse_header<query_wire::PlanInputResponse>(response));
-    text += as_string_view(response.payload.get_bytes());
-    if (!header.has_more_text()) {
-      return text;
+    NEARCUT_RETURN_IF_ERROR(consume_part(response.payload.get_bytes()));
+    if (!header.has_more_parts()) {
+      return {};
     }
+    request.set_part_offset(request.part_offset() + response.payload.size());
   }
 }
 
@@ -437,15 +502,26 @@ Result<RpcResponse> PlanService::serve_plan_input(const IncomingMessage& message
       dataset != plan.datasets.end()) {
     NEARCUT_ASSIGN_OR_RETURN(input, share_dataset(request.plan_key(), **dataset));
   } else {
-    std::string_view text = plan.query_text;
-    text.remove_prefix(std::min<std::size_t>(request.text_offset(), text.size()));
-    if (request.has_text_offset() && text.size() > kTextPartBytes) {
-      header.set_has_more_text(true);
-      text = text.substr(0, kTextPartBytes);
+    ByteSpan bytes = as_byte_span(plan.query_text);
+    if (request.has_table_index()) {
+      const std::vector<const PlannedInput*> inputs = list_broadcast_inputs(plan);
+      const auto values = request.table_index() < inputs.size()
+                              ? inputs[request.table_index()]->table->find_values()
+                              : nullptr;
+      if (!values) {
+        return make_error(ErrorCode::unavailable, "node '{}' lacks table {} of plan_key={}",
+                          context_.self.id, request.table_index(), request.plan_key());
+      }
+      bytes = values->get_bytes();
     }
-    NEARCUT_ASSIGN_OR_RETURN(Reservation reservation, reserve_request_memory(text.size()));
-    input = std::make_shared<const PlanInput>(
-        PlanInput{std::move(reservation), copy_to_block(as_byte_span(text))});
+    bytes = bytes.subspan(std::min<std::size_t>(request.part_offset(), bytes.size()));
+    if (request.has_part_offset() && bytes.size() > kPartBytes) {
+      header.set_has_more_parts(true);
+      bytes = bytes.first(kPartBytes);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(Reservation reservation, reserve_request_memory(bytes.size()));
+    input =
+        std::make_shared<const PlanInput>(PlanInput{std::move(reservation), copy_to_block(bytes)});
   }
   return RpcResponse{.header = header.SerializeAsString(),
                      .payload = std::shared_ptr<const Block>(input, &input->bytes),

@@ -39,6 +39,15 @@ class PlanService {
                                        const PinnedVersions& pinned_versions,
                                        const InterruptionCheck& check_interruption);
 
+  /// Returns the job of `plan`, that of a broadcast input of `job`, whose reservation covers it.
+  [[nodiscard]] std::shared_ptr<const PreparedJob> prepare_input_job(
+      const PreparedJob& job, std::shared_ptr<const QueryPlan> plan);
+
+  /// Gets the tables that the broadcast inputs of `job` lack from gateway `node_id`, which runs the
+  /// same plan. Blocks.
+  [[nodiscard]] Status fetch_input_tables(const PreparedJob& job, const NodeId& node_id,
+                                          const InterruptionCheck& check_interruption);
+
   /// Returns the plan of rebuild_plan() if this node has it, or null. Never blocks.
   [[nodiscard]] std::shared_ptr<const PreparedJob> find_rebuilt_plan(const JobIdentity& identity);
 
@@ -67,7 +76,7 @@ class PlanService {
  private:
   using Specification = query_wire::PlanSpecification;
 
-  /// A part of a query text, or a packed dataset.
+  /// A part of a query text or of a table, or a packed dataset.
   struct PlanInput {
     Reservation reservation;
     Block bytes;
@@ -96,6 +105,8 @@ class PlanService {
   [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> derive_plan(
       const Specification& specification, const RemoteJob& remote_job, const JobDatasets& datasets,
       const InterruptionCheck& check_interruption);
+  [[nodiscard]] std::shared_ptr<PreparedJob> describe_job(std::shared_ptr<const QueryPlan> plan,
+                                                          const Specification& specification);
   /// Adds the job to the cache, or marks it as temporary.
   [[nodiscard]] std::shared_ptr<PreparedJob> make_job(std::shared_ptr<const QueryPlan> plan,
                                                       const Specification& specification,
@@ -108,6 +119,10 @@ class PlanService {
                                               const std::string& name);
   [[nodiscard]] Result<std::string> fetch_query_text(const Specification& specification,
                                                      const NodeId& coordinator_node_id);
+  /// Passes the parts of the query text or of a table to `consume_part`, in order.
+  [[nodiscard]] Status fetch_parts(query_wire::PlanInputRequest request,
+                                   const NodeId& coordinator_node_id,
+                                   const std::function<Status(ByteSpan)>& consume_part);
   /// Returns ErrorCode::resource_exhausted if the coordinator lacks the memory now.
   [[nodiscard]] Result<IncomingMessage> fetch_plan_input(
       const query_wire::PlanInputRequest& request, const NodeId& coordinator_node_id);

@@ -7,6 +7,7 @@
 #include "executor/input_probe.h"
 #include "executor/unpinned_job.h"
 #include "executor/unreadable_segments.h"
+#include "plan/inputs/planned_input.h"
 #include "plan/packed_partial.h"
 #include "plan/reuse/work_reuse.h"
 #include "plan/shared_work.h"
@@ -75,14 +76,18 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
                       .saved_output_bytes = saved_output_bytes_,
                       .edge_partials = std::move(edge_partials_)};
   outcome.shared_bytes = scan_member_ != nullptr ? scan_member_->get_skipped_bytes() : 0;
-  for (std::int64_t index = 0; index < std::ssize(plan.sources); ++index) {
-    const ReadContext& context = read_contexts_[&plan.sources[index].scan];
-    outcome.read_bytes += context.statistics.read_bytes;
-    outcome.decompressed_bytes += context.statistics.decompressed_bytes;
-    outcome.shared_bytes += context.statistics.shared_bytes;
-    outcome.remote_read_bytes += context.statistics.network_bytes;
-    for (const std::int64_t id : context.unreadable_segment_ids) {
-      outcome.unreadable_segment_ids.push_back(index * kSegmentIdsPerSource + id);
+  std::int64_t first_segment_id = 0;
+  for (const QueryPlan* part : list_task_plans(plan)) {
+    for (const Source& source : part->sources) {
+      const ReadContext& context = read_contexts_[&source.scan];
+      outcome.read_bytes += context.statistics.read_bytes;
+      outcome.decompressed_bytes += context.statistics.decompressed_bytes;
+      outcome.shared_bytes += context.statistics.shared_bytes;
+      outcome.remote_read_bytes += context.statistics.network_bytes;
+      for (const std::int64_t id : context.unreadable_segment_ids) {
+        outcome.unreadable_segment_ids.push_back(first_segment_id + id);
+      }
+      first_segment_id += kSegmentIdsPerSource;
     }
   }
   return outcome;

@@ -144,17 +144,17 @@ void set_result_types(const ExpressionProgram& program, const Schema& input_sche
   ensure_fill_value(variable);
 }
 
-/// A count is valid, and 0, where all its input is missing.
+/// A count is valid, and 0, where all its input is missing. No mask has applied to a joined column.
 bool can_fill_missing_cells(const ExpressionProgram& program, const Schema& schema) {
   const std::vector<std::size_t> indices = program.list_variable_indices();
-  const auto is_count = [&](std::size_t index) {
-    return schema.variables[index].lineage.has_computed_count;
+  const auto is_unmasked = [&](std::size_t index) {
+    return schema.variables[index].lineage.has_computed_count || schema.variables[index].is_joined;
   };
   const auto has_opcode = [&](Opcode opcode) {
     return std::ranges::count(program.instructions, opcode, &Instruction::opcode) != 0;
   };
-  return std::ranges::all_of(indices, is_count) ||
-         (has_opcode(Opcode::select) && std::ranges::any_of(indices, is_count)) ||
+  return std::ranges::all_of(indices, is_unmasked) ||
+         (has_opcode(Opcode::select) && std::ranges::any_of(indices, is_unmasked)) ||
          has_opcode(Opcode::test_missing) || has_opcode(Opcode::test_nan);
 }
 

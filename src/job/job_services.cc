@@ -50,7 +50,7 @@ JobServices::JobServices(NodeContext& context, PlanService& plans, NodeScheduler
   context.transport.set_handler(kRenewLease, [this](const IncomingMessage& message) {
     auto report = parse_header<query_wire::JobLease>(message);
     if (const auto lease = report.map(decode_lease);
-        lease && partition_slots.renew_lease(*lease, /*is_local=*/false, Clock::now())) {
+        lease && partition_slots.renew_lease(*lease, message.sender, Clock::now())) {
       report->set_is_client_bound(partition_slots.is_client_bound(*lease));
       this->context.transport.send(message.sender,
                                    {kReportPartitions, report->SerializeAsString()});
@@ -87,7 +87,7 @@ void JobServices::complete_job(const JobKey& key) {
 }
 
 void JobServices::renew_lease(const JobLease& lease) {
-  if (partition_slots.renew_lease(lease, /*is_local=*/true, Clock::now())) {
+  if (partition_slots.renew_lease(lease, /*slot_gateway_id=*/"", Clock::now())) {
     partition_slots.record_activity(lease, partition_slots.is_client_bound(lease), Clock::now());
   }
   query_wire::JobLease message;

@@ -5,15 +5,20 @@
 
 namespace nearcut {
 
-bool PartitionSlots::renew_lease(const JobLease& lease, bool is_local, Time now) {
+bool PartitionSlots::renew_lease(const JobLease& lease, std::string slot_gateway_id, Time now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(jobs_, [&](const auto& entry) {
     return entry.second.expiry_time <= now && entry.second.running_count == 0;
   });
   Job& job = jobs_[lease];
   job.expiry_time = now + kLeaseDuration;
-  job.is_local = is_local;
+  job.slot_gateway_id = std::move(slot_gateway_id);
   return std::exchange(job.has_ended_partition, false) || job.running_count > 0;
+}
+
+std::string PartitionSlots::get_slot_gateway_id(const JobLease& lease) const {
+  const std::scoped_lock lock(mutex_);
+  return jobs_.at(lease).slot_gateway_id;
 }
 
 bool PartitionSlots::has_lease(const JobLease& lease, Time now) const {
@@ -55,13 +60,14 @@ bool PartitionSlots::try_acquire_slot(const JobLease& lease, std::int64_t spare_
   std::int64_t used_count = 0;
   std::int64_t user_count = 0;
   for (const auto& [other, job] : jobs_) {
-    const auto count = std::max<std::int64_t>(job.running_count - (job.is_local ? 1 : 0), 0);
+    const auto count =
+        std::max<std::int64_t>(job.running_count - (job.slot_gateway_id.empty() ? 1 : 0), 0);
     used_count += count;
     user_count += other.key.user_name == lease.key.user_name ? count : 0;
   }
   Job& job = jobs_[lease];
   const bool has_slot =
-      (job.is_local && job.running_count == 0) ||
+      (job.slot_gateway_id.empty() && job.running_count == 0) ||
       (used_count < spare_slot_count && (is_user_unlimited || 2 * user_count < spare_slot_count));
   job.running_count += has_slot ? 1 : 0;
   return has_slot;

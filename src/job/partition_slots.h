@@ -35,9 +35,11 @@ class PartitionSlots {
     Time work_time;
   };
 
-  /// `is_local` states that the job's slot is on this gateway. Returns whether partitions of the
-  /// job have run here since the previous renewal.
-  bool renew_lease(const JobLease& lease, bool is_local, Time now);
+  /// `slot_gateway_id` is the gateway that has the job's slot, or empty for this one. Returns
+  /// whether partitions of the job have run here since the previous renewal.
+  bool renew_lease(const JobLease& lease, std::string slot_gateway_id, Time now);
+  /// Returns that of the last renewal. Requires a slot of try_acquire_slot().
+  [[nodiscard]] std::string get_slot_gateway_id(const JobLease& lease) const;
   [[nodiscard]] bool has_lease(const JobLease& lease, Time now) const;
 
   /// Changes the number of the job's partitions on this gateway that wait for their client.
@@ -59,7 +61,7 @@ class PartitionSlots {
   struct Job {
     Time expiry_time;
     Activity activity;
-    bool is_local = false;
+    std::string slot_gateway_id;
     bool has_ended_partition = false;
     std::int64_t running_count = 0;
     std::int64_t client_bound_count = 0;

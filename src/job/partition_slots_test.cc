@@ -22,7 +22,7 @@ int acquire_all_slots(PartitionSlots& slots, const JobLease& lease) {
 TEST(PartitionSlotsTest, UserGetsHalfOfTheSpareSlotsAndJobKeepsItsOwn) {
   PartitionSlots slots;
   const JobLease local{{"carol", "job"}};
-  slots.renew_lease(local, /*is_local=*/true, kStartTime);
+  slots.renew_lease(local, /*slot_gateway_id=*/"", kStartTime);
 
   EXPECT_EQ(acquire_all_slots(slots, {{"alice", "first"}}), 4);
   EXPECT_EQ(acquire_all_slots(slots, {{"alice", "second"}}), 0);
@@ -35,15 +35,15 @@ TEST(PartitionSlotsTest, UserGetsHalfOfTheSpareSlotsAndJobKeepsItsOwn) {
 TEST(PartitionSlotsTest, LeaseExpiresAndRenewalReportsEndedPartitions) {
   PartitionSlots slots;
   const JobLease lease{{"alice", "job"}, "digest"};
-  EXPECT_FALSE(slots.renew_lease(lease, /*is_local=*/false, kStartTime));
+  EXPECT_FALSE(slots.renew_lease(lease, "other", kStartTime));
   EXPECT_TRUE(slots.has_lease(lease, kStartTime));
   EXPECT_FALSE(slots.has_lease({lease.key, "other"}, kStartTime));
   EXPECT_FALSE(slots.has_lease(lease, kStartTime + kLeaseDuration));
 
   ASSERT_TRUE(slots.try_acquire_slot(lease, 2, false));
   slots.release_slot(lease);
-  EXPECT_TRUE(slots.renew_lease(lease, /*is_local=*/false, kStartTime));
-  EXPECT_FALSE(slots.renew_lease(lease, /*is_local=*/false, kStartTime));
+  EXPECT_TRUE(slots.renew_lease(lease, "other", kStartTime));
+  EXPECT_FALSE(slots.renew_lease(lease, "other", kStartTime));
 }
 
 TEST(PartitioningTest, EveryPartitionHasATile) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/records/detached_jobs.h"
+#include "plan/inputs/planned_input.h"
 #include "result/output_attributes.h"
 
 namespace nearcut {
@@ -38,8 +39,10 @@ Result<ResultDescription> describe_plan_result(const QueryPlan& plan, const std:
     description.attributes[kQueryAttribute] = dataset.provenance->query_text;
     return description;
   }
-  for (const Source& source : plan.sources) {
-    add_provenance_attributes(source.scan.dataset->attributes, description.attributes);
+  for (const QueryPlan* part : list_all_plans(plan)) {
+    for (const Source& source : part->sources) {
+      add_provenance_attributes(source.scan.dataset->attributes, description.attributes);
+    }
   }
   return description;
 }

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "executor/capacity.h"
+#include "grid/axis_kind.h"
+#include "plan/inputs/planned_input.h"
 
 namespace nearcut {
 namespace {
@@ -99,17 +101,6 @@ ClusterCapacity estimate_cluster_capacity(const PlannedJob& job, std::int64_t ta
           limit_to_tasks(compute_thread_count)};
 }
 
-/// Tasks also count halos, baselines and repetitions, which `selected_bytes` omits.
-std::uint64_t get_cached_bytes(const QueryPlan& plan, const JobStatistics& statistics) {
-  const std::uint64_t input_bytes =
-      statistics.cached_bytes + (statistics.stages.empty() ? 0 : statistics.stages[0].input_bytes);
-  if (input_bytes <= plan.selected_bytes) {
-    return statistics.cached_bytes;
-  }
-  return std::llround(static_cast<double>(statistics.cached_bytes) /
-                      static_cast<double>(input_bytes) * static_cast<double>(plan.selected_bytes));
-}
-
 Json describe_planned_stages(const QueryPlan& plan, const PlacementPrediction& prediction) {
   Json stages = Json::array();
   for (std::size_t index = 0; index < plan.stages.size(); ++index) {
@@ -122,6 +113,24 @@ Json describe_planned_stages(const QueryPlan& plan, const PlacementPrediction& p
                       {"output_bytes", plan.stream_bytes[index + 1]}});
   }
   return stages;
+}
+
+Json describe_planned_inputs(const QueryPlan& plan) {
+  Json inputs = Json::array();
+  for (const auto& input : plan.inputs) {
+    Json entry = {{"name", input->name},
+                  {"mode", get_input_mode_name(input->mode)},
+                  {"dimensions", format_dimension_names(input->schema.grid)}};
+    if (const QueryPlan* query = input->plan.get()) {
+      const Dataset& dataset = *query->sources.front().scan.dataset;
+      entry.update({{"dataset", dataset.name},
+                    {"dataset_version", dataset.version},
+                    {"selected_bytes", sum_with_inputs(*query, &QueryPlan::selected_bytes)},
+                    {"result_bytes", query->stream_bytes.back()}});
+    }
+    inputs.push_back(std::move(entry));
+  }
+  return inputs;
 }
 
 Json describe_planned_result(const QueryPlan& plan) {
@@ -142,29 +151,46 @@ Json describe_planned_result(const QueryPlan& plan) {
 
 }  // namespace
 
+std::uint64_t get_cached_bytes(const QueryPlan& plan, const JobStatistics& statistics) {
+  std::uint64_t selected_bytes = 0;
+  for (const QueryPlan* part : list_task_plans(plan)) {
+    selected_bytes += part->selected_bytes;
+  }
+  // Tasks also count halos, baselines and repetitions, which `selected_bytes` omits, but no inputs.
+  const std::uint64_t input_bytes = std::max(
+      plan.selected_bytes,
+      statistics.cached_bytes + (statistics.stages.empty() ? 0 : statistics.stages[0].input_bytes));
+  if (input_bytes == selected_bytes) {
+    return statistics.cached_bytes;
+  }
+  return std::llround(static_cast<double>(statistics.cached_bytes) /
+                      static_cast<double>(input_bytes) * static_cast<double>(selected_bytes));
+}
+
 std::string format_job_statistics(const QueryPlan& plan, const JobStatistics& statistics,
                                   const DeliveryStatistics& delivery) {
-  return format_json({{"job_id", delivery.job_id},
-                      {"segment_count", plan.input_segment_count},
-                      {"result_segment_count", plan.result_tiling.get_tile_count()},
-                      {"selected_bytes", plan.selected_bytes},
-                      {"chunk_bytes", plan.chunk_bytes},
-                      {"read_bytes", statistics.read_bytes},
-                      {"decompressed_bytes", statistics.decompressed_bytes},
-                      {"shared_bytes", statistics.shared_bytes},
-                      {"cached_bytes", get_cached_bytes(plan, statistics)},
-                      {"network_bytes", statistics.network_bytes},
-                      {"result_bytes", delivery.result_bytes},
-                      {"elapsed_seconds", delivery.elapsed_seconds},
-                      {"queued_seconds", delivery.queued_seconds},
-                      {"is_small", is_small_query(plan)},
-                      {"task_counts_by_cut", statistics.task_counts_by_cut},
-                      {"copies", describe_copy_statistics(statistics)},
-                      {"hedged_task_count", statistics.hedged_task_count},
-                      {"retried_task_count", statistics.retried_task_count},
-                      {"checkpoint_count", statistics.checkpoint_count},
-                      {"restored_partial_count", statistics.restored_partial_count},
-                      {"stages", describe_stage_statistics(plan, statistics)}});
+  return format_json(
+      {{"job_id", delivery.job_id},
+       {"segment_count", sum_with_inputs(plan, &QueryPlan::input_segment_count)},
+       {"result_segment_count", plan.result_tiling.get_tile_count()},
+       {"selected_bytes", sum_with_inputs(plan, &QueryPlan::selected_bytes)},
+       {"chunk_bytes", sum_with_inputs(plan, &QueryPlan::chunk_bytes)},
+       {"read_bytes", statistics.read_bytes},
+       {"decompressed_bytes", statistics.decompressed_bytes},
+       {"shared_bytes", statistics.shared_bytes},
+       {"cached_bytes", get_cached_bytes(plan, statistics) + delivery.cached_input_bytes},
+       {"network_bytes", statistics.network_bytes},
+       {"result_bytes", delivery.result_bytes},
+       {"elapsed_seconds", delivery.elapsed_seconds},
+       {"queued_seconds", delivery.queued_seconds},
+       {"is_small", is_small_query(plan)},
+       {"task_counts_by_cut", statistics.task_counts_by_cut},
+       {"copies", describe_copy_statistics(statistics)},
+       {"hedged_task_count", statistics.hedged_task_count},
+       {"retried_task_count", statistics.retried_task_count},
+       {"checkpoint_count", statistics.checkpoint_count},
+       {"restored_partial_count", statistics.restored_partial_count},
+       {"stages", describe_stage_statistics(plan, statistics)}});
 }
 
 std::string format_explanation(const PlannedJob& job, const Membership& membership,
@@ -181,13 +207,14 @@ std::string format_explanation(const PlannedJob& job, const Membership& membersh
   Json explanation = {{"dataset", dataset.name},
                       {"dataset_version", dataset.version},
                       {"computation_id", plan.computation_id},
-                      {"segment_count", plan.input_segment_count},
-                      {"selected_bytes", plan.selected_bytes},
-                      {"chunk_bytes", plan.chunk_bytes},
+                      {"segment_count", sum_with_inputs(plan, &QueryPlan::input_segment_count)},
+                      {"selected_bytes", sum_with_inputs(plan, &QueryPlan::selected_bytes)},
+                      {"chunk_bytes", sum_with_inputs(plan, &QueryPlan::chunk_bytes)},
                       {"cached_bytes", measurements.cached_bytes},
                       {"is_small", is_small_query(plan)},
                       {"task_count", task_count},
                       {"stages", describe_planned_stages(plan, prediction)},
+                      {"inputs", describe_planned_inputs(plan)},
                       {"link_bytes", prediction.link_bytes},
                       {"result", describe_planned_result(plan)},
                       {"result_bytes", plan.stream_bytes.back()},

@@ -17,7 +17,13 @@ struct DeliveryStatistics {
   std::uint64_t result_bytes = 0;
   double elapsed_seconds = 0;
   double queued_seconds = 0;
+  /// The sum of get_cached_bytes() over the broadcast inputs.
+  std::uint64_t cached_input_bytes = 0;
 };
+
+/// Returns the part of the selected bytes of list_task_plans() that the partial store has served.
+[[nodiscard]] std::uint64_t get_cached_bytes(const QueryPlan& plan,
+                                             const JobStatistics& statistics);
 
 [[nodiscard]] std::string format_job_statistics(const QueryPlan& plan,
                                                 const JobStatistics& statistics,

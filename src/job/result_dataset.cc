@@ -7,6 +7,7 @@
 
 #include "catalog/records/dataset_validation.h"
 #include "job/result_step_ids.h"
+#include "plan/inputs/planned_input.h"
 #include "result/output_attributes.h"
 #include "storage/segment_layout.h"
 
@@ -53,8 +54,10 @@ std::vector<std::string> list_input_names(const QueryPlan& plan) {
 Result<Attributes> make_attributes(const QueryPlan& plan, const Provenance& provenance) {
   Attributes attributes{{"title", fmt::format("Query result from dataset {}",
                                               plan.sources.front().scan.dataset->name)}};
-  for (const Source& source : plan.sources) {
-    add_provenance_attributes(source.scan.dataset->attributes, attributes);
+  for (const QueryPlan* part : list_all_plans(plan)) {
+    for (const Source& source : part->sources) {
+      add_provenance_attributes(source.scan.dataset->attributes, attributes);
+    }
   }
   Json entry{{"versions", plan.pinned_versions}, {"computation_id", provenance.computation_id}};
   if (provenance.query_text.size() <= kMaxAttributeQueryBytes) {

@@ -11,6 +11,7 @@
 #include "grid/coordinates.h"
 #include "grid/step_ids.h"
 #include "plan/computation_id.h"
+#include "plan/inputs/join_plan.h"
 #include "plan/tile_leaves.h"
 
 namespace nearcut {
@@ -152,10 +153,45 @@ std::set<std::pair<std::int64_t, std::int64_t>> list_input_steps(const FilterPla
   return ranges;
 }
 
+/// Returns an id for each time step of `input`.
+StepIds compute_input_ids(const PlannedInput& input) {
+  if (input.plan) {
+    return compute_result_step_ids(*input.plan, input.plan->stages.size());
+  }
+  StepIds ids(input.schema.grid.time->size());
+  const std::shared_ptr<const Block> table = input.table->find_values();
+  const std::span values(reinterpret_cast<const double*>(table->data()),
+                         table->size() / sizeof(double));
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    add_number(values[index], ids[index % ids.size()]);
+  }
+  return ids;
+}
+
+/// Its selection form identifies the whole input, so each step hashes only the one that it joins.
+StepIds compute_join_ids(const Stage& stage, const JoinPlan& join, const StepIds& stream_ids) {
+  const GridMatch& match = join.get_match();
+  NormalForm form;
+  form.add_values("join", stage.normal_form);
+  for (const auto* indices : {&match.level, &match.lat, &match.lon}) {
+    form.add_list("cells", *indices);
+  }
+  StepIds ids = start_ids(form, *stage.input_schema->grid.time);
+  const StepIds input_ids = compute_input_ids(join.get_input());
+  for (std::size_t step = 0; step < ids.size(); ++step) {
+    add_bits(stream_ids[step], ids[step]);
+    add_bits(match.time[step] == GridMatch::kNoCell ? 0 : input_ids[match.time[step]], ids[step]);
+  }
+  return ids;
+}
+
 StepIds compute_stage_ids(const Stage& stage, const StepIds& input_ids) {
   const std::shared_ptr<const FilterPlan> filter = unwrap_tile_leaf_plan(stage.plan);
   if (const auto* reducer = dynamic_cast<const TimeReductionPlan*>(filter.get())) {
     return compute_reducer_ids(stage, *reducer, input_ids);
+  }
+  if (const auto* join = dynamic_cast<const JoinPlan*>(filter.get())) {
+    return compute_join_ids(stage, *join, input_ids);
   }
   const Axis& time = *filter->get_output_schema().grid.time;
   NormalForm form;

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "plan/chain_rules.h"
+#include "plan/inputs/join_insertion.h"
 #include "stream/planning_monitor.h"
 
 namespace nearcut {
@@ -73,9 +74,10 @@ class Binder {
     for (const BoundFilter& filter : bound_.filters) {
       for (const std::string& reference : filter.logical.referenced_names) {
         const std::string prefix = reference.substr(0, reference.find(':') + 1);
-        if (std::ranges::count(bound_.inputs, prefix, &BoundInput::name_prefix) == 0) {
-          NEARCUT_ASSIGN_OR_RETURN(auto dataset,
-                                   resolve_dataset(prefix.substr(0, prefix.size() - 1)));
+        const std::string name = prefix.substr(0, prefix.size() - 1);
+        if (std::ranges::count(bound_.inputs, prefix, &BoundInput::name_prefix) == 0 &&
+            !query_.inputs.contains(name)) {
+          NEARCUT_ASSIGN_OR_RETURN(auto dataset, resolve_dataset(name));
           bound_.inputs.push_back({std::move(dataset), prefix});
         }
       }
@@ -130,7 +132,8 @@ class Binder {
       }
     }
     const bool only_masks = std::ranges::all_of(bound_.filters, [](const BoundFilter& filter) {
-      return filter.get_traits().decodes_values || filter.get_traits().is_predicate;
+      const FilterTraits& traits = filter.get_traits();
+      return traits.decodes_values || traits.joins_columns || traits.is_predicate;
     });
     const bool averages_values = has_filter(&FilterTraits::averages_values);
     for (std::size_t index = 0; index < stored_names_.size() && query_.variable_names.empty();
@@ -247,6 +250,9 @@ class Binder {
         filter.computed_ids.push_back(variable.id);
       }
     }
+    if (!filter.get_traits().joins_columns) {
+      std::erase_if(schema.variables, std::mem_fn(&StreamVariable::is_joined));
+    }
     return check_variable_count(filter.name, list_output_ids(schema).size());
   }
 
@@ -326,10 +332,11 @@ class Binder {
 }  // namespace
 
 Status bind_query(const Query& query, const FilterResolver& resolve_filter,
-                  const DatasetResolver& resolve_dataset, BoundQuery& bound) {
+                  const InputContext& context, BoundQuery& bound) {
   NEARCUT_RETURN_IF_ERROR(parse_filters(query, resolve_filter, bound));
+  NEARCUT_RETURN_IF_ERROR(insert_joins(query, context, bound));
   Binder binder(query, bound);
-  NEARCUT_RETURN_IF_ERROR(binder.bind_inputs(resolve_dataset));
+  NEARCUT_RETURN_IF_ERROR(binder.bind_inputs(context.resolve_dataset));
   return binder.bind_columns();
 }
 

@@ -9,10 +9,13 @@ namespace nearcut {
 using FilterResolver =
     std::function<Result<FilterDefinition>(const std::string& name, JsonObjectReader& parameters)>;
 
+struct InputContext;
+
 /// Parses the filters of `query`, and resolves their names forward over all variables of its
-/// datasets. `bound` is empty before, and refers to the query's document afterwards.
+/// datasets and inputs. `bound` is empty before, and refers to the query's document and to
+/// `context` afterwards.
 [[nodiscard]] Status bind_query(const Query& query, const FilterResolver& resolve_filter,
-                                const DatasetResolver& resolve_dataset, BoundQuery& bound);
+                                const InputContext& context, BoundQuery& bound);
 
 /// Gives the variables that `filter` has computed from the needed columns the ids that binding gave
 /// them.

@@ -80,9 +80,9 @@ struct BoundQuery {
   }
 
   /// Returns the column of which `column` is a statistic or a conversion, or nullptr if it is
-  /// stored or the result of an expression.
+  /// stored, joined or the result of an expression.
   [[nodiscard]] const BoundColumn* find_source(const BoundColumn& column) const {
-    return column.producer == nullptr || column.producer->get_traits().evaluates_expression
+    return column.lineage.operand_ids.empty() || column.producer->get_traits().evaluates_expression
                ? nullptr
                : &get_column(column.lineage.operand_ids.front());
   }

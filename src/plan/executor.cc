@@ -8,6 +8,9 @@
 #include "grid/time_segments.h"
 #include "plan/fused_source.h"
 #include "plan/fusion.h"
+#include "plan/inputs/input_stream.h"
+#include "plan/inputs/join_filter.h"
+#include "plan/inputs/planned_input.h"
 #include "plan/result_encoder.h"
 #include "plan/reuse/work_reuse.h"
 #include "plan/segment_source.h"
@@ -260,6 +263,12 @@ class PeriodSelector : public BufferSink {
   IndexRange periods_;
 };
 
+void connect_inputs(const QueryPlan& plan, WorkEnvironment& environment, Pipeline& pipeline) {
+  if (!plan.inputs.empty()) {
+    pipeline.connect_filter = std::bind_front(connect_join_filter, std::ref(environment));
+  }
+}
+
 class WorkRunner {
  public:
   WorkRunner(const QueryPlan& plan, const Work& work, WorkEnvironment& environment,
@@ -312,8 +321,9 @@ class WorkRunner {
     }
   }
 
-  /// Attaches the statistics, and drops the stages that the source replaces.
+  /// Attaches the statistics and the inputs, and drops the stages that the source replaces.
   void prepare_pipeline(Pipeline& pipeline) {
+    connect_inputs(plan_, environment_, pipeline);
     pipeline.statistics =
         std::span(statistics_.stages)
             .subspan(pipeline.stages.data() - plan_.stages.data(), pipeline.stages.size());
@@ -327,7 +337,7 @@ class WorkRunner {
   [[nodiscard]] bool can_share_prefix() const {
     const auto runs_in_other_process = [](const Stage& stage) { return stage.traits.is_external; };
     return member_ != nullptr && plan_.merge_stage_index && plan_.sources.size() == 1 &&
-           work_.output != WorkOutput::cut_stream &&
+           work_.output != WorkOutput::cut_stream && !runs_inputs_in_tasks(plan_) &&
            std::ranges::none_of(pipeline_.stages, runs_in_other_process);
   }
 
@@ -499,6 +509,31 @@ Result<WorkStatistics> run_work(const QueryPlan& plan, const Work& work,
 Result<WorkStatistics> run_shared_work(const QueryPlan& plan, const Work& work,
                                        WorkEnvironment& environment, ScanMember* member) {
   return WorkRunner(plan, work, environment, member).run();
+}
+
+Status stream_plan_region(const QueryPlan& plan, const Region& region, BufferSink& sink,
+                          WorkEnvironment& environment) {
+  Pipeline pipeline{plan.stages, region};
+  connect_inputs(plan, environment, pipeline);
+  std::unique_ptr<BufferSource> segments;
+  if (is_fused(plan, Work()) && environment.has_compressed_chunks()) {
+    pipeline = fuse_pipeline(plan, std::move(pipeline));
+    segments =
+        std::make_unique<FusedSource>(plan, Region(), get_max_source_width(pipeline), environment);
+  } else {
+    segments = std::make_unique<SegmentSource>(
+        plan, Region(), get_input_cells(plan, Work(), pipeline), environment);
+  }
+  // The time counts as that of the stage that joins the input.
+  WorkStatistics unused_statistics;
+  MonitoredSource source(std::move(segments), pipeline, environment, unused_statistics);
+  return pipeline.run(source, sink, [&] { return environment.yield_cpu(); });
+}
+
+std::size_t get_plan_region_memory_bytes(const QueryPlan& plan, const Region& region) {
+  const Pipeline pipeline{plan.stages, region};
+  return get_filter_memory_bytes(plan, Work(), pipeline) +
+         get_input_memory_bytes(plan, Work(), pipeline);
 }
 
 Status merge_partials(const QueryPlan& plan, std::int64_t segment_id, MutableByteSpan left,

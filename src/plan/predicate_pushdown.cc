@@ -21,7 +21,7 @@ std::optional<ValueConstraint> find_constraint(const QueryPlan& plan, ColumnId i
     if (index == variables.size()) {
       break;
     }
-    has_only_masks = has_only_masks && stage.traits.is_predicate;
+    has_only_masks = has_only_masks && (stage.traits.is_predicate || stage.traits.joins_columns);
     has_stored_cells = has_stored_cells && stage.traits.is_cellwise;
     const std::vector<ValueConstraint> constraints =
         has_stored_cells ? stage.plan->get_value_constraints() : std::vector<ValueConstraint>();
@@ -32,7 +32,7 @@ std::optional<ValueConstraint> find_constraint(const QueryPlan& plan, ColumnId i
       intersection = {.inclusive_min = std::max(earlier.inclusive_min, constraint->inclusive_min),
                       .inclusive_max = std::min(earlier.inclusive_max, constraint->inclusive_max)};
     }
-    // Only a mask can pass on a column without values.
+    // Only a mask or a join can pass on a column without values.
     is_only_use = is_only_use && has_only_masks &&
                   (has_constraint ? constraint->is_only_use
                                   : std::ranges::count(stage.referenced_ids, id) == 0);

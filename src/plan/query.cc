@@ -1,5 +1,7 @@
 #include "plan/query.h"
 
+#include <algorithm>
+#include <cctype>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
@@ -59,6 +61,34 @@ std::vector<const Json*> read_filters(JsonObjectReader& reader) {
   return filters;
 }
 
+std::map<std::string, const Json*> read_inputs(JsonObjectReader& reader) {
+  constexpr std::size_t kMaxNameLength = 64;
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_';
+  };
+  std::map<std::string, const Json*> inputs;
+  const Json* member = reader.find_member("inputs");
+  if (member == nullptr) {
+    return inputs;
+  }
+  if (!member->is_object()) {
+    reader.record_error(
+        fmt::format("'inputs' is {:.80}; expected an object", format_json(*member)));
+    return inputs;
+  }
+  for (const auto& [name, definition] : member->items()) {
+    if (name.size() > kMaxNameLength || std::isalpha(static_cast<unsigned char>(name[0])) == 0 ||
+        !std::ranges::all_of(name, is_name_character)) {
+      reader.record_error(fmt::format(
+          "the name of input '{:.80}' must start with a letter, and consist of at most {} letters, "
+          "digits and underscores",
+          name, kMaxNameLength));
+    }
+    inputs[name] = &definition;
+  }
+  return inputs;
+}
+
 /// Lets tests and benchmarks change the default on all nodes of a cluster, whatever its clients.
 bool is_cache_used_by_default() {
   const char* value = std::getenv("NEARCUT_DEFAULT_CACHE");
@@ -95,6 +125,7 @@ Result<Query> parse_query(const Json& document) {
     query.variable_names = *std::move(names);
   }
   const Json* box = reader.find_member("box");
+  query.inputs = read_inputs(reader);
   query.filters = read_filters(reader);
   if (const auto type_name = reader.get_choice("dtype", {"float32", "float64"})) {
     query.floating_point_type = *parse_data_type(*type_name);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,6 +27,7 @@ struct Query {
   Box box;
   /// Refer to the parsed document.
   std::vector<const Json*> filters;
+  std::map<std::string, const Json*> inputs;
   std::optional<DataType> floating_point_type;
   /// See QueryPlan::uses_cache.
   bool uses_cache = true;

@@ -9,6 +9,8 @@
 #include "plan/computation_id.h"
 #include "plan/fusion.h"
 #include "plan/implied_filters.h"
+#include "plan/inputs/named_input.h"
+#include "plan/inputs/requested_versions.h"
 #include "plan/position_pruning.h"
 #include "plan/predicate_pushdown.h"
 #include "plan/query.h"
@@ -31,60 +33,59 @@ Status rewrite_query(BoundQuery& bound) {
   return check_averaged_directions(bound);
 }
 
+/// Completes a plan that has its stages. Without `is_tiled`, it has no tasks.
+Status finish_plan(QueryPlan& plan, bool is_tiled) {
+  NEARCUT_RETURN_IF_ERROR(check_cell_region_count(plan));
+  discount_unselected_cells(plan);
+  if (is_tiled) {
+    choose_tiling(plan);
+  } else {
+    set_merge_stage(plan, std::nullopt);
+  }
+  plan.computation_id = compute_computation_id(plan);
+  return {};
+}
+
 class Planner {
  public:
-  Planner(const PlanCatalog& catalog, PinnedVersions requested_versions)
-      : catalog_(catalog), requested_versions_(std::move(requested_versions)) {}
+  /// `parent` is the planner of the query of which this one's is a named input, or null.
+  Planner(const PlanCatalog& catalog, PinnedVersions requested_versions, Planner* parent = nullptr)
+      : catalog_(catalog), requested_versions_(std::move(requested_versions)), parent_(parent) {}
 
-  Result<std::shared_ptr<const QueryPlan>> build_plan(std::string_view query_text, Json document) {
+  /// Returns a plan for finish_plan().
+  Result<QueryPlan> plan_text(std::string_view query_text) {
+    NEARCUT_ASSIGN_OR_RETURN(const Json document, parse_json(query_text, "the query"));
     NEARCUT_ASSIGN_OR_RETURN(const Query query, parse_query(document));
     plan_.query_text = query_text;
     plan_.uses_cache = query.uses_cache;
-    NEARCUT_RETURN_IF_ERROR(request_dataset_version(query));
+    NEARCUT_RETURN_IF_ERROR(add_requested_versions(query, catalog_, requested_versions_));
     NEARCUT_RETURN_IF_ERROR(plan_chain(query));
     push_down_predicates(plan_);
     fuse_stages(plan_);
-    document = nullptr;
-    NEARCUT_RETURN_IF_ERROR(check_memory(/*has_all_stages=*/true));
-    NEARCUT_RETURN_IF_ERROR(check_cell_region_count(plan_));
-    discount_unselected_cells(plan_);
-    choose_tiling(plan_);
-    plan_.computation_id = compute_computation_id(plan_);
-    return std::make_shared<const QueryPlan>(std::move(plan_));
+    return std::move(plan_);
   }
 
  private:
   Status plan_chain(const Query& query) {
     const DatasetResolver resolver = std::bind_front(&Planner::resolve_dataset, this);
+    const InputContext context{
+        [this](const std::string& text) {
+          return Planner(catalog_, requested_versions_, this).plan_text(text);
+        },
+        finish_plan, resolver, plan_};
     BoundQuery bound;
     NEARCUT_RETURN_IF_ERROR(
-        bind_query(query, std::bind_front(&Planner::resolve_filter, this), resolver, bound));
+        bind_query(query, std::bind_front(&Planner::resolve_filter, this), context, bound));
     NEARCUT_RETURN_IF_ERROR(rewrite_query(bound));
     NEARCUT_ASSIGN_OR_RETURN(const Schema source_schema, plan_sources(bound, plan_));
-    NEARCUT_RETURN_IF_ERROR(plan_stages(
-        bound, source_schema, resolver, [this] { return check_memory(/*has_all_stages=*/false); },
-        plan_));
+    NEARCUT_RETURN_IF_ERROR(
+        plan_stages(bound, source_schema, resolver, [this] { return check_memory(); }, plan_));
     return plan_result(query.floating_point_type, plan_);
   }
 
-  Status check_memory(bool has_all_stages) const {
-    return catalog_.check_memory ? catalog_.check_memory(plan_, has_all_stages) : Status();
-  }
-
-  Status request_dataset_version(const Query& query) {
-    const std::string key = "dataset/" + query.dataset_name;
-    if (query.dataset_version) {
-      requested_versions_[key] = *query.dataset_version;
-    } else if (!query.dataset_tag.empty() && !requested_versions_.contains(key)) {
-      if (!catalog_.resolve_tag) {
-        return make_error(ErrorCode::invalid_argument,
-                          "query: 'version' is \"{:.80}\", but dataset '{}' has no tags",
-                          query.dataset_tag, query.dataset_name);
-      }
-      NEARCUT_ASSIGN_OR_RETURN(requested_versions_[key],
-                               catalog_.resolve_tag(query.dataset_name, query.dataset_tag));
-    }
-    return {};
+  Status check_memory() const {
+    return catalog_.check_memory ? catalog_.check_memory(plan_, /*has_all_stages=*/false)
+                                 : Status();
   }
 
   std::optional<std::int64_t> get_requested_version(const std::string& key) const {
@@ -96,7 +97,9 @@ class Planner {
     std::shared_ptr<const Dataset>& dataset = datasets_by_name_[name];
     if (!dataset) {
       const std::string key = "dataset/" + name;
-      NEARCUT_ASSIGN_OR_RETURN(dataset, catalog_.resolve_dataset(name, get_requested_version(key)));
+      NEARCUT_ASSIGN_OR_RETURN(
+          dataset, parent_ != nullptr ? parent_->resolve_dataset(name)
+                                      : catalog_.resolve_dataset(name, get_requested_version(key)));
       plan_.pinned_versions[key] = dataset->version;
       plan_.datasets.push_back(dataset);
     }
@@ -117,8 +120,10 @@ class Planner {
       const auto explicit_version = parameters.get_optional<std::int64_t>("version");
       auto definition = catalog_.resolve_filter(
           name, explicit_version ? explicit_version : get_requested_version(key));
-      if (definition && !explicit_version) {
-        requested_versions_[key] = plan_.pinned_versions[key] = definition->version;
+      for (Planner* planner = this; definition && !explicit_version && planner != nullptr;
+           planner = planner->parent_) {
+        planner->requested_versions_[key] = planner->plan_.pinned_versions[key] =
+            definition->version;
       }
       if (definition || definition.error().code != ErrorCode::not_found) {
         return definition;
@@ -131,6 +136,7 @@ class Planner {
 
   const PlanCatalog& catalog_;
   PinnedVersions requested_versions_;
+  Planner* const parent_;
   std::map<std::string, std::shared_ptr<const Dataset>> datasets_by_name_;
   QueryPlan plan_;
 };
@@ -144,8 +150,12 @@ Result<std::shared_ptr<const QueryPlan>> plan_query(std::string_view query_text,
     return make_error(ErrorCode::invalid_argument, "the query has {} bytes; the limit is {}",
                       query_text.size(), kMaxQueryBytes);
   }
-  NEARCUT_ASSIGN_OR_RETURN(Json document, parse_json(query_text, "the query"));
-  return Planner(catalog, pinned_versions).build_plan(query_text, std::move(document));
+  NEARCUT_ASSIGN_OR_RETURN(QueryPlan plan, Planner(catalog, pinned_versions).plan_text(query_text));
+  if (catalog.check_memory) {
+    NEARCUT_RETURN_IF_ERROR(catalog.check_memory(plan, /*has_all_stages=*/true));
+  }
+  NEARCUT_RETURN_IF_ERROR(finish_plan(plan, /*is_tiled=*/true));
+  return std::make_shared<const QueryPlan>(std::move(plan));
 }
 
 }  // namespace nearcut

@@ -1,15 +1,12 @@
 #include "plan/sources.h"
 
 #include <algorithm>
-#include <cmath>
 
-#include "filters/time/periods.h"
-#include "filters/time/time_axis.h"
-#include "grid/axis_factory.h"
 #include "grid/axis_kind.h"
 #include "grid/time_segments.h"
 #include "plan/baseline_extension.h"
 #include "plan/bound_query.h"
+#include "plan/grid_matching.h"
 
 namespace nearcut {
 namespace {
@@ -78,116 +75,6 @@ Source make_source(std::shared_ptr<const Dataset> dataset, const Selection& sele
           selection.lon.begin};
 }
 
-Status check_same_axis(const Axis& expected, const Axis& actual, const auto& is_same_cell,
-                       const auto& format_coordinate) {
-  if (expected.size() != actual.size()) {
-    return make_error(ErrorCode::invalid_argument, "the box has {} and {} cells along axis '{}'",
-                      expected.size(), actual.size(), expected.name);
-  }
-  for (std::int64_t index = 0; index < expected.size(); ++index) {
-    if (!is_same_cell(index)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "index {} of axis '{}' has the coordinates {} and {}", index, expected.name,
-                        format_coordinate(expected, index), format_coordinate(actual, index));
-    }
-  }
-  return {};
-}
-
-Status check_same_coordinates(const Axis& expected, const Axis& actual) {
-  const double tolerance =
-      std::max(get_coordinate_tolerance(expected), get_coordinate_tolerance(actual));
-  NEARCUT_RETURN_IF_ERROR(check_same_axis(
-      expected, actual,
-      [&](std::int64_t index) {
-        return std::abs(expected.values[index] - actual.values[index]) <= tolerance;
-      },
-      [](const Axis& axis, std::int64_t index) { return axis.values[index]; }));
-  const auto are_equal = [](const AuxiliaryCoordinate& left, const AuxiliaryCoordinate& right) {
-    return left.name == right.name &&
-           std::ranges::equal(left.values, right.values, [&](double first, double second) {
-             constexpr double kToleranceDegrees = 1e-4;
-             const double distance = first - second;
-             return std::abs(left.name == "lon" ? std::remainder(distance, kFullCircle)
-                                                : distance) < kToleranceDegrees;
-           });
-  };
-  if (!std::ranges::equal(expected.auxiliary_coordinates, actual.auxiliary_coordinates,
-                          are_equal)) {
-    return make_error(ErrorCode::invalid_argument, "the positions along axis '{}' differ",
-                      expected.name);
-  }
-  return {};
-}
-
-/// Returns whether the coordinate of a step of `bounded` names its period in a series without
-/// bounds too. The label at the end of a day or a longer period would name the next one.
-bool is_labelled_within_period(const Axis& bounded, std::int64_t step) {
-  const double lower = bounded.lower_bounds[step];
-  const double upper = bounded.upper_bounds[step];
-  return upper - lower < kMinPeriodSeconds ||
-         (lower <= bounded.values[step] && bounded.values[step] < upper);
-}
-
-/// Daily, monthly and annual products label the same period with different times.
-Status check_same_times(const Grid& grid, const Cadence& expected_cadence, const Axis& actual,
-                        const Cadence& actual_cadence) {
-  const Axis& expected = *grid.time;
-  const auto is_same_time = [&](std::int64_t step) {
-    if (expected.lower_bounds.empty() == actual.lower_bounds.empty()) {
-      return std::abs(get_step_midpoint(expected, step) - get_step_midpoint(actual, step)) <= 0.5;
-    }
-    return std::abs(expected.values[step] - actual.values[step]) <= 0.5 &&
-           is_labelled_within_period(actual.lower_bounds.empty() ? expected : actual, step);
-  };
-  const auto is_same_period = [&](std::int64_t step) {
-    const std::optional<PeriodUnit> unit = expected_cadence.get_period_unit(step);
-    return unit && unit == actual_cadence.get_period_unit(step) &&
-           get_period_number(grid.calendar, *unit, get_step_midpoint(expected, step)) ==
-               get_period_number(grid.calendar, *unit, get_step_midpoint(actual, step));
-  };
-  const auto format_step = [&](const Axis& time, std::int64_t step) {
-    const std::string label = format_time_value(grid.calendar, time.values[step]);
-    return time.lower_bounds.empty()
-               ? label
-               : fmt::format("{} (bounds {} to {})", label,
-                             format_time_value(grid.calendar, time.lower_bounds[step]),
-                             format_time_value(grid.calendar, time.upper_bounds[step]));
-  };
-  return check_same_axis(
-      expected, actual,
-      [&](std::int64_t step) { return is_same_time(step) || is_same_period(step); }, format_step);
-}
-
-Status check_same_grid(const Grid& expected, const Source& expected_source, const Grid& actual,
-                       const Source& actual_source) {
-  if (!std::ranges::equal(list_axes(expected), list_axes(actual), {}, &Axis::name, &Axis::name)) {
-    return make_error(ErrorCode::invalid_argument, "the dimensions are {} and {}",
-                      format_dimension_names(expected), format_dimension_names(actual));
-  }
-  const auto is_gregorian = [](Calendar calendar) {
-    return calendar == Calendar::standard || calendar == Calendar::proleptic_gregorian;
-  };
-  if (expected.calendar != actual.calendar &&
-      !(is_gregorian(expected.calendar) && is_gregorian(actual.calendar))) {
-    return make_error(ErrorCode::invalid_argument, "the calendars are '{}' and '{}'",
-                      get_calendar_name(expected.calendar), get_calendar_name(actual.calendar));
-  }
-  const auto make_cadence = [](const Grid& grid, const Source& source) {
-    return Cadence(grid.calendar, *source.scan.dataset->grid.time,
-                   shift_range({0, grid.time->size()}, source.time_offset));
-  };
-  if (has_kind(*expected.time, AxisKind::time)) {
-    NEARCUT_RETURN_IF_ERROR(check_same_times(expected, make_cadence(expected, expected_source),
-                                             *actual.time, make_cadence(actual, actual_source)));
-  } else {
-    NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.time, *actual.time));
-  }
-  NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.level, *actual.level));
-  NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.lat, *actual.lat));
-  return check_same_coordinates(*expected.lon, *actual.lon);
-}
-
 /// Returns the source of a further dataset, which must be on the grid of stream 0.
 Result<Source> make_second_source(const std::shared_ptr<const Dataset>& dataset, Box box,
                                   const Source& first_source, const Schema& schema) {
@@ -199,7 +86,8 @@ Result<Source> make_second_source(const std::shared_ptr<const Dataset>& dataset,
   }
   NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset->grid, box));
   Source source = make_source(dataset, selection);
-  if (const Status status = check_same_grid(schema.grid, first_source, selection.grid, source);
+  if (const Status status = check_same_grid({schema.grid, *first_source.scan.dataset->grid.time},
+                                            {selection.grid, *dataset->grid.time});
       !status) {
     return make_error(ErrorCode::invalid_argument, "datasets '{}' and '{}' are not on one grid: {}",
                       first_source.scan.dataset->name, dataset->name, status.error().message);

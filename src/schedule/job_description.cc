@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "grid/time_segments.h"
+#include "plan/inputs/planned_input.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
 #include "stream/region_traversal.h"
@@ -46,8 +47,9 @@ bool can_share_scans(const QueryPlan& plan, const ChainProfile& profile) {
     }
     filter_nanoseconds += profile.stage_nanoseconds[index];
   }
-  // Without a merge stage, tasks run at the speed of their clients.
-  return plan.merge_stage_index &&
+  // Without a merge stage, tasks run at the speed of their clients. A join that reads its input
+  // blocks within a buffer too.
+  return plan.merge_stage_index && !runs_inputs_in_tasks(plan) &&
          filter_nanoseconds <= kMaxFilterCostOverReadCost * profile.read_nanoseconds;
 }
 
@@ -107,8 +109,10 @@ ChainProfile build_chain_profile(const QueryPlan& plan) {
   profile.segment_counts = {std::ssize(tiling.time_edges) - 1, tiling.levels.size(),
                             std::ssize(tiling.lat_edges) - 1, std::ssize(tiling.lon_edges) - 1};
   profile.has_edge_partials = plan.has_edge_partials;
-  for (const Source& source : plan.sources) {
-    profile.dataset_uuids.push_back(source.scan.dataset->uuid);
+  for (const QueryPlan* part : list_all_plans(plan)) {
+    for (const Source& source : part->sources) {
+      profile.dataset_uuids.push_back(source.scan.dataset->uuid);
+    }
   }
   return profile;
 }

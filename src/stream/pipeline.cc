@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "stream/column_window.h"
+#include "stream/nesting_filter.h"
 #include "stream/observing_source.h"
 #include "stream/region_traversal.h"
 
@@ -30,6 +31,8 @@ struct MeasuredFilter {
   std::unique_ptr<Filter> filter;
   /// The maximum over the filter's units of work.
   std::size_t scratch_bytes = Arena::kAlignment;
+  /// See NestingFilter. Measured only for a visitor.
+  std::size_t nested_bytes = 0;
 };
 
 std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline,
@@ -42,13 +45,19 @@ std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline,
   }
   visit_merged_regions(pipeline, [&](std::size_t stream_index, const Region& region, double) {
     Arena arena;
+    std::size_t nested_bytes = 0;
     if (stream_index > 0) {
       MeasuredFilter& producer = filters[stream_index - 1];
       producer.filter->allocate_scratch(region, arena);
       producer.scratch_bytes = std::max(producer.scratch_bytes, arena.get_used_bytes());
+      if (visitor && pipeline.stages[stream_index - 1].traits.joins_columns) {
+        const auto* filter = dynamic_cast<const NestingFilter*>(producer.filter.get());
+        nested_bytes = filter != nullptr ? filter->get_nested_memory_bytes(region) : 0;
+        producer.nested_bytes = std::max(producer.nested_bytes, nested_bytes);
+      }
     }
     if (visitor) {
-      visitor(stream_index, region, arena.get_used_bytes());
+      visitor(stream_index, region, arena.get_used_bytes() + nested_bytes);
     }
     return true;
   });
@@ -284,8 +293,8 @@ void Pipeline::measure_regions(const MeasurementVisitor& visitor) const {
 
 std::size_t Pipeline::get_memory_bytes() const {
   std::size_t memory_bytes = 0;
-  for (const MeasuredFilter& measured : create_filters(*this)) {
-    memory_bytes += get_block_capacity(measured.scratch_bytes);
+  for (const MeasuredFilter& measured : create_filters(*this, [](auto&&...) {})) {
+    memory_bytes += get_block_capacity(measured.scratch_bytes) + measured.nested_bytes;
   }
   for (const Stage& stage : stages) {
     memory_bytes += stage.plan->get_external_memory_bytes();

@@ -7,6 +7,7 @@
 #include "catalog/records/users.h"
 #include "job/detached/result_attempt.h"
 #include "job/request_planner.h"
+#include "plan/inputs/planned_input.h"
 
 namespace nearcut {
 namespace {
@@ -49,7 +50,7 @@ void record_plan(const QueryPlan& plan, ActiveJobRecord& job) {
   job.set_computation_id(plan.computation_id);
   job.mutable_pinned_versions()->insert(plan.pinned_versions.begin(), plan.pinned_versions.end());
   job.set_input_name(plan.sources.front().scan.dataset->name);
-  job.set_selected_bytes(plan.selected_bytes);
+  job.set_selected_bytes(sum_with_inputs(plan, &QueryPlan::selected_bytes));
   job.set_query_bytes(plan.query_text.size());
   const Grid& grid = plan.result_schema.grid;
   for (const StreamVariable& variable : plan.result_schema.variables) {
