@@ -6,7 +6,8 @@ from pathlib import Path
 from harness.cluster import REPOSITORY_DIRECTORY, Cluster, JsonObject
 
 EXAMPLE_SOURCES = {
-    name: REPOSITORY_DIRECTORY / f"examples/filters/{name}.cc" for name in ("fronts", "warm_spell")
+    name: REPOSITORY_DIRECTORY / f"examples/filters/{name}.cc"
+    for name in ("fronts", "peak_day", "warm_spell")
 }
 COMPILER_OPTIONS = ("-O3", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math")
 

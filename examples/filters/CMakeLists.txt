@@ -1,4 +1,4 @@
-foreach(name fronts warm_spell)
+foreach(name fronts peak_day warm_spell)
   add_library(${name} MODULE ${name}.cc)
   set_target_properties(${name} PROPERTIES PREFIX "")
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/include)

@@ -3,6 +3,7 @@
 from nearcut.client import Client, Dataset, connect
 from nearcut.errors import (
     AuthenticationError,
+    CompilationError,
     ConfigurationError,
     DataLossError,
     FailedPreconditionError,
@@ -16,6 +17,7 @@ from nearcut.errors import (
     UnavailableError,
     UnreadableSegmentsError,
 )
+from nearcut.filter_function import FilterFunction, define_filter
 from nearcut.frames import ResultBuffer
 from nearcut.job import Job
 from nearcut.query import Query
@@ -26,11 +28,13 @@ __version__ = "0.3.0"
 __all__ = [
     "AuthenticationError",
     "Client",
+    "CompilationError",
     "ConfigurationError",
     "DataLossError",
     "Dataset",
     "FailedPreconditionError",
     "FilterError",
+    "FilterFunction",
     "InvalidQueryError",
     "Job",
     "NearcutError",
@@ -45,4 +49,5 @@ __all__ = [
     "UnavailableError",
     "UnreadableSegmentsError",
     "connect",
+    "define_filter",
 ]

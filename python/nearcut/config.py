@@ -12,6 +12,11 @@ from nearcut.errors import ConfigurationError
 PathLike = str | os.PathLike[str]
 
 
+def get_cache_directory() -> Path:
+    """Raises RuntimeError if the user has no home directory."""
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "nearcut"
+
+
 @dataclass(frozen=True)
 class ClientConfig:
     endpoints: tuple[str, ...]

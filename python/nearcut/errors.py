@@ -27,6 +27,10 @@ class InvalidQueryError(NearcutError, ValueError):
     """The query or the cursor is malformed, or the box selects nothing."""
 
 
+class CompilationError(InvalidQueryError):
+    """A Python function cannot run as a filter. The message has the line of the cause."""
+
+
 class NotFoundError(NearcutError, LookupError):
     """A dataset, a dataset version or a job does not exist."""
 
@@ -70,7 +74,7 @@ class UnreadableSegmentsError(NearcutError):
 
 
 class FilterError(NearcutError):
-    """A registered filter crashed, exceeded a limit or wrote malformed output."""
+    """The code of a filter failed, exceeded a limit or is not deterministic."""
 
 
 class QueryCancelledError(NearcutError):

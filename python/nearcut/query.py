@@ -5,7 +5,7 @@ import copy
 import datetime
 import json
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
@@ -17,6 +17,7 @@ from nearcut.cursor import parse_cursor
 from nearcut.description import BOUNDS_DIMENSION
 from nearcut.display import Explanation, render_section
 from nearcut.errors import JsonObject
+from nearcut.filter_function import FilterFunction, define_filter
 from nearcut.filter_methods import FilterMethods
 from nearcut.job import Job, submit_job
 from nearcut.output import OutputWriter, write_output
@@ -52,6 +53,25 @@ class Query(FilterMethods):
             omit_absent_values(name=name, **parameters),
         ]
         return type(self)(self._connection, self._document | {"filters": filters})
+
+    def apply(
+        self,
+        function: Callable[..., Any],
+        /,
+        *,
+        variables: Sequence[str] | None = None,
+        resample: str | None = None,
+        **parameters: Any,
+    ) -> Self:
+        """Appends a Python function as a filter; see `nearcut.define_filter`. This compiles it.
+
+        variables: Its inputs, in order. Default: the variables with the names of its arguments.
+        resample: Calls a function along time once per period, as in `reduce_time`.
+        parameters: Numbers for the function's parameters, `placement` and `copies`.
+        """
+        defined = function if isinstance(function, FilterFunction) else define_filter(function)
+        members = defined.describe_call(parameters)
+        return self.filter("apply", variables=variables, resample=resample, **members)
 
     def astype(self, dtype: DTypeLike) -> Self:
         """Sets the type of the floating-point outputs: float32 or float64."""

@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
-#include "base/file.h"
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/filter_library.h"
 #include "cli/local/local_query.h"
 #include "cli/output.h"
 #include "cli/query_arguments.h"
@@ -18,6 +18,9 @@ namespace {
 constexpr const char* kLocalDatasetName = "local";
 
 std::string get_filter_kind(const Json& manifest) {
+  if (manifest.contains("along")) {
+    return "along " + manifest.at("along").get<std::string>();
+  }
   return manifest.at("state_count") == 0 ? "streaming" : "reducing";
 }
 
@@ -58,8 +61,10 @@ void print_filter(const Json& response) {
                         value.is_null() ? "required" : "default " + format_json(value)));
   }
   for (const Json& output : manifest.at("outputs")) {
-    add_row("output", fmt::format("<input>_{}: {} [{}]", get_text(output, "suffix"),
-                                  get_text(output, "title"), get_text(output, "units")));
+    add_row("output",
+            fmt::format("{}{}: {} [{}]", manifest.contains("omits_input_prefix") ? "" : "<input>_",
+                        get_text(output, "suffix"), get_text(output, "title"),
+                        get_text(output, "units")));
   }
   for (const Json& record : response.at("versions")) {
     add_row("version " + format_json(record.at("version")),
@@ -71,7 +76,7 @@ void print_filter(const Json& response) {
 
 Status register_filter(const Arguments& arguments) {
   const std::filesystem::path path = arguments.get_text("LIBRARY");
-  NEARCUT_ASSIGN_OR_RETURN(const std::string code, read_file(path));
+  NEARCUT_ASSIGN_OR_RETURN(const std::string code, read_filter_library(path));
   const HttpRequest request{
       .method = "POST",
       .url = "/v1/filters?file=" + encode_url_component(path.filename().string()),
@@ -115,7 +120,7 @@ Result<std::string> build_trial_query(const Arguments& arguments, const std::str
 
 Status try_filter(const Arguments& arguments) {
   const std::string path = arguments.get_text("LIBRARY");
-  NEARCUT_ASSIGN_OR_RETURN(const std::string code, read_file(path));
+  NEARCUT_ASSIGN_OR_RETURN(const std::string code, read_filter_library(path));
   NEARCUT_ASSIGN_OR_RETURN(const FilterManifest manifest,
                            inspect_filter_code(path, code).and_then(parse_filter_manifest));
   NEARCUT_ASSIGN_OR_RETURN(const std::string query_text,
@@ -174,7 +179,9 @@ Command make_try_command(const Parameter& library) {
 
 Command make_filter_command() {
   const Parameter library{
-      .name = "LIBRARY", .help = "The filter's shared library", .is_required = true};
+      .name = "LIBRARY",
+      .help = "The filter's shared library, or a .py file with one @nearcut.define_filter",
+      .is_required = true};
   const Parameter name{.name = "FILTER", .help = "The filter's name", .is_required = true};
   return {.name = "filter",
           .summary = "Try, register, list and show your own filters",

@@ -80,6 +80,8 @@ CASES = {
     "fronts": [make_filter("fronts", threshold=0.008)],
     "front_frequency": [make_filter("fronts", threshold=0.008), make_filter("reduce_time")],
     "warm_spell": [MASK, make_filter("warm_spell", threshold=280)],
+    "peak_day": [MASK, make_filter("peak_day")],
+    "monthly_peak_day": [make_filter("peak_day", resample="month"), make_filter("reduce_space")],
     "climate_index": [
         MASK,
         POLYGON,
