@@ -5,6 +5,7 @@
 #include "gateway/opendap/opendap_service.h"
 #include "gateway/routes.h"
 #include "gateway/web/static_files.h"
+#include "gateway/zarr/zarr_service.h"
 #include "node/node_data_service.h"
 #include "node/outage_check.h"
 #include "node/query_service.h"
@@ -23,6 +24,7 @@ Status create_services(NodeContext& context, ServiceList& services) {
   services.push_back(std::move(query_service));
   if (gateway != nullptr) {
     services.push_back(create_opendap_service(*gateway, data));
+    services.push_back(create_zarr_service(*gateway, data));
     services.push_back(create_job_service(*gateway, data));
     add_static_file_routes(context.http_server);
   }

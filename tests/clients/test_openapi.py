@@ -122,11 +122,10 @@ def call_query_operations(call_operation):
     wait_until(lambda: call_operation("getJobStatus", job_id=job_id)["result"], "the job completes")
     assert call_operation("getJob", job_id=job_id)["statistics"]["stages"]
     # A list omits the finished detached jobs while etcd is slow.
-    job_list = wait_until(
-        lambda: (response := call_operation("listJobs"))["has_history"] and response,
-        "the list has its history",
+    wait_until(
+        lambda: job_id in [job["job_id"] for job in call_operation("listJobs")["jobs"]],
+        "it is listed",
     )
-    assert job_id in [job["job_id"] for job in job_list["jobs"]]
 
 
 def call_dataset_operations(call_operation):
@@ -142,6 +141,9 @@ def call_dataset_operations(call_operation):
         call_operation("readOpendap", resource=f"sst.{suffix}")
     call_operation("readOpendapVersion", version=1, resource="sst.dds")
     call_operation("readOpendapVersion", version=2, resource="sst.dds", is_failure=True)
+    for key in (".zmetadata", "sst/0.0.0"):
+        call_operation("readZarrKey", dataset="sst@1", key=key)
+    call_operation("readZarrKey", dataset="sst@2", key="sst/0.0.0", is_failure=True)
     call_operation("restrictDataset", {"allowed_users": ["ada"]}, dataset="sst")
     for role in ("Ingest", "Register", "Admin", "Any"):
         assert call_operation(f"get{role}WriteToken")

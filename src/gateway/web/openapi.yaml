@@ -930,6 +930,28 @@ paths:
       security: *opendap_security
       parameters: [{name: version, in: path, required: true, schema: *count}, *resource]
       responses: *opendap_responses
+  /zarr/{dataset}/{key}:
+    get:
+      operationId: readZarrKey
+      tags: [Zarr]
+      summary: Read a document or a chunk of a dataset as a Zarr v2 store
+      x-role: read
+      security: *opendap_security
+      parameters:
+        - &versioned_dataset
+          name: dataset
+          in: path
+          required: true
+          description: "`NAME`, `NAME@VERSION` or `NAME@TAG`"
+          schema: *text
+        - {name: key, in: path, required: true, description: "Such as `.zmetadata` or `sst/0.0.0`", schema: *text}
+      responses:
+        "200":
+          description: The document or the chunk. GDAL also gets the error of a chunk with this status.
+          content: {application/json: {}, application/octet-stream: {}}
+        default:
+          description: An error. The code `not_found` has status 410, except for a key of no Zarr v2 group.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   /:
     get:
       operationId: getConsole

@@ -1,0 +1,240 @@
+#include "gateway/zarr/zarr_store.h"
+
+#include <blosc.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <bit>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "grid/axis_kind.h"
+#include "output/file_conventions.h"
+#include "output/zarr_metadata.h"
+#include "service/path_parameters.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::int64_t kMaxCoordinateCellCount = 32768;
+constexpr std::int64_t kMaxChunkStepCount = 16384;
+constexpr const char* kCompressorName = "lz4";
+constexpr int kCompressionLevel = 5;
+/// The size of a scalar cannot encode a revision, so after the first it gets this dimension.
+constexpr const char* kScalarDimension = "scalar";
+
+/// The shape of an array as the store states it, and that of its chunks.
+struct ArrayLayout {
+  ArrayShape shape;
+  ArrayShape chunk_shape;
+  bool has_scalar_dimension = false;
+};
+
+/// `grows` is true if the first axis may gain elements.
+ArrayLayout choose_layout(const ZarrStore& store, ArrayShape shape, ArrayShape preferred_shape,
+                          std::int64_t max_cell_count, bool grows) {
+  const bool has_scalar_dimension = shape.empty() && store.revision > 1;
+  if (has_scalar_dimension) {
+    shape = preferred_shape = {1};
+  }
+  ChunkShapeRequest request{shape, std::move(preferred_shape), max_cell_count, store.revision};
+  if (grows) {
+    request.array_shape.front() = kUnboundedSize;
+  }
+  return {std::move(shape), choose_chunk_shape(request), has_scalar_dimension};
+}
+
+bool has_growing_time_axis(const ZarrStore& store) {
+  return store.is_appendable && store.dataset->grid.time->is_dimension;
+}
+
+/// All data variables have the same chunks, which are whole maps or else the stored tiles.
+ArrayLayout choose_data_layout(const ZarrStore& store) {
+  const Dataset& dataset = *store.dataset;
+  const Grid& grid = dataset.grid;
+  const bool may_decode_to_8_bytes =
+      std::ranges::any_of(dataset.variables, [](const DatasetVariable& variable) {
+        return variable.stored_type != DataType::float32 &&
+               get_element_bytes(variable.stored_type) > sizeof(std::int16_t);
+      });
+  const auto max_cell_count =
+      static_cast<std::int64_t>(kMaxZarrChunkBytes / (may_decode_to_8_bytes ? 8 : 4));
+  const BlockShape tile = grid.lat->size() * grid.lon->size() <= max_cell_count
+                              ? BlockShape{1, grid.lat->size(), grid.lon->size()}
+                              : dataset.layout.segment_shape;
+  auto step_count = static_cast<std::int64_t>(std::bit_floor<std::uint64_t>(
+      std::clamp<std::int64_t>(max_cell_count / (tile.lat * tile.lon), 1, kMaxChunkStepCount)));
+  if (!has_growing_time_axis(store)) {
+    step_count = std::min(step_count, grid.time->size());
+  }
+  const std::array preferred_sizes{step_count, std::int64_t{1}, tile.lat, tile.lon};
+  ArrayShape shape;
+  ArrayShape preferred_shape;
+  for (std::size_t index = 0; const Axis* axis : list_axes(grid)) {
+    if (axis->is_dimension) {
+      shape.push_back(axis->size());
+      preferred_shape.push_back(preferred_sizes[index]);
+    }
+    ++index;
+  }
+  return choose_layout(store, shape, preferred_shape, max_cell_count, has_growing_time_axis(store));
+}
+
+ArrayLayout choose_coordinate_layout(const ZarrStore& store, const ResultDescription& description,
+                                     const ResultCoordinate& coordinate) {
+  const ArrayShape shape = description.get_coordinate_shape(coordinate);
+  const bool grows = coordinate.axis_index == kTimeAxis && has_growing_time_axis(store);
+  ArrayShape preferred_shape = shape;
+  if (grows) {
+    preferred_shape.front() = kMaxChunkStepCount;
+  }
+  return choose_layout(store, shape, preferred_shape, kMaxCoordinateCellCount, grows);
+}
+
+void add_array(ResultVariable variable, const ArrayLayout& layout, const Json& fill_value,
+               Json& metadata) {
+  if (layout.has_scalar_dimension) {
+    variable.dimensions = {kScalarDimension};
+  }
+  add_zarr_array(variable, layout.shape, layout.chunk_shape, fill_value, metadata);
+  metadata[variable.name + "/.zarray"]["compressor"] = {{"id", "blosc"},
+                                                        {"cname", kCompressorName},
+                                                        {"clevel", kCompressionLevel},
+                                                        {"shuffle", BLOSC_SHUFFLE},
+                                                        {"blocksize", 0}};
+}
+
+tl::unexpected<Error> make_unknown_chunk_error(const ZarrStore& store, const ChunkKey& key) {
+  return make_error(ErrorCode::not_found,
+                    "version {} of dataset '{}' has no chunk {} of an array '{}'; if the dataset "
+                    "has changed since it was opened, open it again",
+                    store.dataset->version, store.dataset->name, fmt::join(key.position, "."),
+                    key.array_name);
+}
+
+Result<ChunkCells> locate_chunk(const ZarrStore& store, const ArrayLayout& layout,
+                                const ChunkKey& key) {
+  // The key of a scalar is "0".
+  const ArrayShape shape = layout.shape.empty() ? ArrayShape{1} : layout.shape;
+  ChunkCells cells{layout.shape.empty() ? shape : layout.chunk_shape};
+  if (key.position.size() != shape.size()) {
+    return make_unknown_chunk_error(store, key);
+  }
+  for (std::size_t axis = 0; axis < shape.size(); ++axis) {
+    const std::int64_t length = cells.chunk_shape[axis];
+    if (key.position[axis] >= divide_rounding_up(shape[axis], length)) {
+      return make_unknown_chunk_error(store, key);
+    }
+    const std::int64_t first = key.position[axis] * length;
+    cells.slices.push_back({.first = first, .count = std::min(length, shape[axis] - first)});
+  }
+  return cells;
+}
+
+/// A coordinate has one dimension, or two if it holds bounds.
+Block gather_coordinate_values(const std::vector<double>& values, const ArrayShape& shape,
+                               const ChunkCells& cells, DataType type) {
+  Block chunk(count_cells(cells.chunk_shape) * get_element_bytes(type));
+  std::ranges::fill(chunk.get_bytes(), std::byte{});
+  const bool has_columns = cells.slices.size() == 2;
+  const IndexSlice rows = cells.slices.front();
+  const IndexSlice columns = has_columns ? cells.slices.back() : IndexSlice{};
+  visit_data_type(type, [&]<typename T>(T) {
+    for (std::int64_t row = 0; row < rows.count; ++row) {
+      std::ranges::transform(
+          std::span(values).subspan(
+              rows.get_index(row) * (has_columns ? shape.back() : 1) + columns.first,
+              columns.count),
+          reinterpret_cast<T*>(chunk.data()) + row * (has_columns ? cells.chunk_shape.back() : 1),
+          [](double value) { return static_cast<T>(value); });
+    }
+  });
+  return chunk;
+}
+
+}  // namespace
+
+std::optional<ChunkKey> parse_chunk_key(std::string_view key) {
+  const std::size_t slash_offset = key.rfind('/');
+  if (slash_offset == std::string_view::npos || key.ends_with('/')) {
+    return std::nullopt;
+  }
+  ChunkKey parsed{std::string(key.substr(0, slash_offset))};
+  for (const auto part : std::views::split(key.substr(slash_offset + 1), '.')) {
+    const auto index = parse_index_parameter("index", {part.begin(), part.end()});
+    if (!index) {
+      return std::nullopt;
+    }
+    parsed.position.push_back(*index);
+  }
+  return parsed;
+}
+
+Result<Json> ZarrStore::describe_metadata() const {
+  NEARCUT_ASSIGN_OR_RETURN(ResultDescription description, describe_whole_dataset(dataset));
+  const std::optional<ResultVariable> mapping = extract_grid_mapping(description);
+  Json metadata = describe_zarr_group(description.attributes);
+  if (mapping) {
+    add_array(*mapping, {}, nullptr, metadata);
+  }
+  for (const ResultCoordinate& coordinate : description.coordinates) {
+    add_array(coordinate.variable, choose_coordinate_layout(*this, description, coordinate),
+              nullptr, metadata);
+  }
+  const ArrayLayout layout = choose_data_layout(*this);
+  for (const ResultVariable& variable : description.variables) {
+    add_array(variable, layout, get_zarr_fill_value(variable), metadata);
+  }
+  return metadata;
+}
+
+bool ZarrStore::may_hold_later_steps(const ChunkKey& key) const {
+  // Coordinates are read once, so those of other axes need no exception.
+  return has_growing_time_axis(*this) &&
+         (!is_data_chunk(key) ||
+          key.position.front() >=
+              dataset->grid.time->size() / choose_data_layout(*this).chunk_shape.front());
+}
+
+bool ZarrStore::is_data_chunk(const ChunkKey& key) const {
+  return std::ranges::count(dataset->variables, key.array_name, &DatasetVariable::name) > 0;
+}
+
+Result<ChunkCells> ZarrStore::locate_data_chunk(const ChunkKey& key) const {
+  return locate_chunk(*this, choose_data_layout(*this), key);
+}
+
+Result<ZarrStore::CoordinateChunk> ZarrStore::read_coordinate_chunk(const ChunkKey& key) const {
+  NEARCUT_ASSIGN_OR_RETURN(ResultDescription description, describe_whole_dataset(dataset));
+  if (const auto mapping = extract_grid_mapping(description);
+      mapping && mapping->name == key.array_name) {
+    // Only its attributes have a meaning.
+    NEARCUT_ASSIGN_OR_RETURN(const ChunkCells cells, locate_chunk(*this, {}, key));
+    return CoordinateChunk{mapping->type, gather_coordinate_values({0}, {}, cells, mapping->type)};
+  }
+  for (const ResultCoordinate& coordinate : description.coordinates) {
+    if (coordinate.variable.name == key.array_name) {
+      const ArrayLayout layout = choose_coordinate_layout(*this, description, coordinate);
+      NEARCUT_ASSIGN_OR_RETURN(const ChunkCells cells, locate_chunk(*this, layout, key));
+      const DataType type = coordinate.variable.type;
+      return CoordinateChunk{
+          type, gather_coordinate_values(coordinate.values, layout.shape, cells, type)};
+    }
+  }
+  return make_unknown_chunk_error(*this, key);
+}
+
+Result<Block> compress_zarr_chunk(ByteSpan values, DataType type) {
+  Block output(values.size() + BLOSC_MAX_OVERHEAD);
+  const int byte_count = blosc_compress_ctx(
+      kCompressionLevel, BLOSC_SHUFFLE, get_element_bytes(type), values.size(), values.data(),
+      output.data(), output.size(), kCompressorName, /*blocksize=*/0, /*numinternalthreads=*/1);
+  if (byte_count <= 0) {
+    return make_error(ErrorCode::internal, "Blosc returned {} for a chunk of {} bytes", byte_count,
+                      values.size());
+  }
+  output.truncate(byte_count);
+  return output;
+}
+
+}  // namespace nearcut
