@@ -102,16 +102,16 @@ Status confirm_discard(const Connection& connection, const Arguments& arguments,
 }
 
 Status confirm_step_discard(const Connection& connection, const Arguments& arguments,
-                            std::string_view action, std::int64_t step_count) {
+                            std::string_view action, std::int64_t step_count,
+                            std::string_view noun) {
   const std::string name = arguments.get_text("DATASET");
   NEARCUT_ASSIGN_OR_RETURN(const Json listing, fetch_version_listing(connection, name));
   const Json& versions = listing.at("versions");
   if (versions.empty()) {
     return {};
   }
-  fmt::print(stderr, "this {} {} of dataset '{}'; {}\n", action,
-             format_count(step_count, "time step"), name,
-             describe_restore(name, versions.back().at("version"), listing));
+  fmt::print(stderr, "this {} {} of dataset '{}'; {}\n", action, format_count(step_count, noun),
+             name, describe_restore(name, versions.back().at("version"), listing));
   return prompt_for_confirmation(arguments);
 }
 

@@ -24,6 +24,7 @@ enum class DiscardScope : std::uint8_t { latest_version, all_versions_permanentl
 
 /// Like confirm_discard(), for time steps. `action` is a verb such as "removes".
 [[nodiscard]] Status confirm_step_discard(const Connection& connection, const Arguments& arguments,
-                                          std::string_view action, std::int64_t step_count);
+                                          std::string_view action, std::int64_t step_count,
+                                          std::string_view noun = "time step");
 
 }  // namespace nearcut

@@ -82,11 +82,12 @@ Result<IngestOptions> parse_options(const Arguments& arguments) {
 }
 
 std::string format_summary(const IngestOptions& options, const IngestSummary& summary) {
+  const char* const steps = summary.pixels ? "granules" : "time steps";
   if (summary.new_step_count + summary.replaced_step_count == 0) {
     return fmt::format(
-        "version {} of dataset '{}' already has all {} time steps of the sources; nothing was "
+        "version {} of dataset '{}' already has all {} {} of the sources; nothing was "
         "{}",
-        summary.version, options.dataset_name, summary.existing_step_count,
+        summary.version, options.dataset_name, summary.existing_step_count, steps,
         options.mode == IngestMode::update ? "changed" : "appended");
   }
   std::string text =
@@ -96,12 +97,16 @@ std::string format_summary(const IngestOptions& options, const IngestSummary& su
                 "have stored {} more shards",
                 options.part_index + 1, options.part_count, options.dataset_name,
                 summary.missing_shard_count)
-          : fmt::format(
-                "committed version {} of dataset '{}': {} new time steps of {} from {} sources",
-                summary.version, options.dataset_name, summary.new_step_count,
-                join_names(summary.variable_names), summary.file_count);
+          : fmt::format("committed version {} of dataset '{}': {} new {} of {} from {} sources",
+                        summary.version, options.dataset_name, summary.new_step_count, steps,
+                        join_names(summary.variable_names), summary.file_count);
   if (summary.replaced_step_count > 0) {
-    text += fmt::format("; replaced {} time steps", summary.replaced_step_count);
+    text += fmt::format("; replaced {} {}", summary.replaced_step_count, steps);
+  }
+  if (const std::optional<PixelCounts>& pixels = summary.pixels) {
+    text +=
+        fmt::format("; stored {} pixels, and dropped {} without a position and {} without a time",
+                    pixels->stored, pixels->without_position, pixels->without_time);
   }
   text += fmt::format("; uploaded {} segments ({} uncompressed)", summary.uploaded_segment_count,
                       format_byte_size(summary.uploaded_bytes));
@@ -109,7 +114,7 @@ std::string format_summary(const IngestOptions& options, const IngestSummary& su
     text += fmt::format("; reused {} segments of an earlier run", summary.reused_segment_count);
   }
   if (summary.existing_step_count > 0) {
-    text += fmt::format("; skipped {} existing time steps", summary.existing_step_count);
+    text += fmt::format("; skipped {} existing {}", summary.existing_step_count, steps);
   }
   if (summary.spill_file_bytes > 0) {
     text += fmt::format("; used {} of temporary disk space",
@@ -133,13 +138,7 @@ auto run_with_progress(IngestOptions options, const Function& run) {
 }
 
 Status print_inspection(const IngestOptions& parsed_options) {
-  const auto inspect = [](const IngestOptions& options, auto&) -> Result<std::string> {
-    if (!is_change_mode(options.mode)) {
-      return inspect_new_sources(options);
-    }
-    NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-    return inspect_added_sources(connection, options);
-  };
+  const auto inspect = [](const IngestOptions& options, auto&) { return inspect_sources(options); };
   NEARCUT_ASSIGN_OR_RETURN(const std::string profile, run_with_progress(parsed_options, inspect));
   fmt::print("{}", profile);
   return {};
@@ -156,9 +155,9 @@ Status run_ingest(const Arguments& arguments) {
       progress.emplace();
       return confirm_discard(connection, arguments, DiscardScope::latest_version);
     };
-    reporting.confirm_update = [&](std::int64_t step_count) {
+    reporting.confirm_update = [&](std::int64_t count, std::string_view noun) {
       progress.emplace();
-      return confirm_step_discard(connection, arguments, "replaces", step_count);
+      return confirm_step_discard(connection, arguments, "replaces", count, noun);
     };
     return ingest_sources(connection, reporting);
   };

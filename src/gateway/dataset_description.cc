@@ -1,11 +1,13 @@
 #include "gateway/dataset_description.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "catalog/records/data_transactions.h"
 #include "catalog/records/dataset_changes.h"
 #include "catalog/records/dataset_versions.h"
 #include "grid/axis_kind.h"
+#include "grid/swath/granule_page.h"
 #include "grid/time_segments.h"
 #include "result/description.h"
 #include "storage/segment_store.h"
@@ -44,6 +46,34 @@ Json describe_provenance(const Provenance& provenance) {
           {"versions", provenance.pinned_versions},
           {"computation_id", provenance.computation_id},
           {"input_names", provenance.input_names}};
+}
+
+Json describe_swath(const Dataset& dataset) {
+  std::set<std::pair<double, std::uint64_t>> granules;
+  Interval lat;
+  Interval lon;
+  for (const auto& page : dataset.granule_pages) {
+    granules.emplace(page->granule.time.min, page->granule.digest);
+    for (const Footprint& footprint : page->footprints) {
+      lat.include_interval(footprint.lat);
+      lon.include_interval(footprint.lon);
+    }
+  }
+  const auto round_outwards = [](const Interval& degrees, double limit) {
+    constexpr double kStepsPerDegree = 100;
+    return Json::array(
+        {std::floor(degrees.min * kStepsPerDegree) / kStepsPerDegree,
+         std::min(std::ceil(degrees.max * kStepsPerDegree) / kStepsPerDegree, limit)});
+  };
+  const Interval time = find_swath_time(dataset);
+  const TileCounts tiles = get_tile_counts(dataset);
+  return {{"granule_count", granules.size()},
+          {"pixel_count", count_swath_pixels(dataset)},
+          {"time", Json::array({format_time_value(dataset.grid.calendar, time.min),
+                                format_time_value(dataset.grid.calendar, time.max)})},
+          {"lat", round_outwards(lat, -kSouthPole)},
+          {"lon", round_outwards(lon, -kFirstTileLongitude)},
+          {"tile_counts", Json::array({tiles.lat, tiles.lon})}};
 }
 
 Json describe_shape(const BlockShape& shape) { return {shape.time, shape.lat, shape.lon}; }
@@ -88,9 +118,13 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
   description["calendar"] = get_calendar_name(dataset.grid.calendar);
   description["axes"] = Json::object();
   for (const Axis* axis : list_axes(dataset.grid)) {
-    if (axis->is_dimension) {
+    if (axis->is_dimension && (!is_swath(dataset) || axis == dataset.grid.time.get())) {
       description["axes"][axis->name] = describe_axis(dataset.grid, *axis, has_coordinates);
     }
+  }
+  description["layout"] = is_swath(dataset) ? "swath" : "grid";
+  if (is_swath(dataset)) {
+    description["swath"] = describe_swath(dataset);
   }
   for (const DatasetVariable& variable : dataset.variables) {
     description["variables"][variable.name] = {

@@ -11,6 +11,7 @@
 #include "catalog/records/placement_transactions.h"
 #include "catalog/records/replica_counts.h"
 #include "grid/appended_attributes.h"
+#include "grid/swath/granule_page.h"
 #include "ingest/ingest_attempt.h"
 #include "ingest/saving_rules.h"
 
@@ -182,8 +183,8 @@ Result<IngestOpener::Planner> IngestOpener::prepare_change(const DataSnapshot& s
       !steps.empty()) {
     change.removed_steps = {steps};
   } else {
-    for (int index = 1; source.provenance && index < request.removed_step_edges_size();
-         index += 2) {
+    const bool may_remove_steps = source.provenance || is_swath(source);
+    for (int index = 1; may_remove_steps && index < request.removed_step_edges_size(); index += 2) {
       change.removed_steps.push_back(
           {request.removed_step_edges(index - 1), request.removed_step_edges(index)});
     }

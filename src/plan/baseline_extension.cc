@@ -2,12 +2,13 @@
 
 #include "filters/common/gather.h"
 #include "grid/date_text.h"
+#include "plan/swath/pixel_chain.h"
 
 namespace nearcut {
 
 Result<std::optional<BaselineExtension>> BaselineExtension::create_extension(
     const Grid& dataset_grid, const Box& box, const DateBounds& baseline) {
-  NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset_grid, box));
+  NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset_grid, {.time = box.time}));
   NEARCUT_ASSIGN_OR_RETURN(const IndexRange steps, find_baseline_steps(dataset_grid, baseline));
   NEARCUT_RETURN_IF_ERROR(check_baseline_extent(dataset_grid, baseline));
   if (!box.time || intersect_ranges(steps, selection.time) == steps) {
@@ -75,9 +76,10 @@ Status extend_to_baseline(BoundQuery& bound) {
   if (reader == bound.filters.end()) {
     return {};
   }
-  NEARCUT_ASSIGN_OR_RETURN(
-      auto created, BaselineExtension::create_extension(bound.inputs.front().dataset->grid,
-                                                        reader->box, *reader->logical.baseline));
+  NEARCUT_ASSIGN_OR_RETURN(const Grid grid,
+                           make_baseline_grid(bound.inputs.front().dataset, reader->box));
+  NEARCUT_ASSIGN_OR_RETURN(auto created, BaselineExtension::create_extension(
+                                             grid, reader->box, *reader->logical.baseline));
   if (!created) {
     return {};
   }

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "plan/chain_rules.h"
 #include "plan/inputs/join_insertion.h"
+#include "plan/swath/pixel_chain.h"
 #include "stream/planning_monitor.h"
 
 namespace nearcut {
@@ -337,6 +338,7 @@ Status bind_query(const Query& query, const FilterResolver& resolve_filter,
   NEARCUT_RETURN_IF_ERROR(insert_joins(query, context, bound));
   Binder binder(query, bound);
   NEARCUT_RETURN_IF_ERROR(binder.bind_inputs(context.resolve_dataset));
+  NEARCUT_RETURN_IF_ERROR(bind_pixel_filters(bound));
   return binder.bind_columns();
 }
 

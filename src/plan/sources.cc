@@ -7,6 +7,7 @@
 #include "plan/baseline_extension.h"
 #include "plan/bound_query.h"
 #include "plan/grid_matching.h"
+#include "plan/swath/pixel_chain.h"
 
 namespace nearcut {
 namespace {
@@ -117,8 +118,11 @@ void set_input_sizes(const Schema& schema, QueryPlan& plan) {
 Result<Schema> plan_sources(const BoundQuery& bound, QueryPlan& plan) {
   const BoundFilter& decode = bound.filters.front();
   const std::shared_ptr<const Dataset>& dataset = bound.inputs.front().dataset;
-  NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset->grid, decode.box));
+  std::shared_ptr<const PixelScope> pixel_scope;
+  NEARCUT_ASSIGN_OR_RETURN(const Selection selection,
+                           select_stored_cells(dataset, decode.box, pixel_scope));
   Schema schema = make_source_schema(*dataset, selection);
+  schema.pixel_scope = std::move(pixel_scope);
   plan.sources.push_back(make_source(dataset, selection));
   for (const StreamVariable& variable : bound.stored_variables) {
     if (!is_column_needed(decode, variable.id)) {

@@ -6,12 +6,13 @@
 #include "base/text.h"
 #include "catalog/records/data_transactions.h"
 #include "catalog/records/dataset_validation.h"
-#include "catalog/records/ingest_parts.h"
 #include "catalog/records/saved_datasets.h"
+#include "client/ingest/attempt_runner.h"
 #include "client/ingest/fingerprint.h"
 #include "client/ingest/overlap_check.h"
 #include "client/ingest/segment_upload.h"
 #include "client/ingest/source_scan.h"
+#include "client/ingest/swath_ingest.h"
 #include "grid/axis_kind.h"
 #include "grid/step_copying.h"
 #include "sources/series/step_selection.h"
@@ -38,72 +39,6 @@ Result<std::size_t> choose_max_segment_bytes(const Connection& connection) {
   return memory_bytes < kMinLargeNodeBytes ? kSmallNodeSegmentBytes : kMaxSegmentBytes;
 }
 
-/// Returns the ids of the segments in one part of the last extent. If possible, parts consist of
-/// whole segment times, so that they read different files.
-IndexRange get_part_segment_ids(const Dataset& dataset, std::int64_t part_index,
-                                std::int64_t part_count) {
-  const IndexRange segment_times = get_segment_times(dataset, dataset.extents.back());
-  const std::int64_t tile_count = get_tile_count(dataset);
-  const std::int64_t unit = segment_times.size() >= part_count ? tile_count : 1;
-  const std::int64_t unit_count = segment_times.size() * tile_count / unit;
-  const auto get_first_id = [&](std::int64_t index) {
-    return segment_times.begin * tile_count + unit_count * index / part_count * unit;
-  };
-  return {get_first_id(part_index), get_first_id(part_index + 1)};
-}
-
-/// The segments of one part that are not durable yet.
-struct PendingSegments {
-  /// One element per segment id of the part.
-  std::vector<bool> is_pending;
-  IndexRange time;
-  std::int64_t cell_count = 0;
-};
-
-Result<PendingSegments> find_pending_segments(IngestSession& session, IndexRange segment_ids) {
-  const Dataset& dataset = session.get_dataset();
-  PendingSegments pending;
-  std::set<SegmentPosition> durable_positions;
-  for (std::int64_t id = segment_ids.begin, listed_time = -1; id < segment_ids.end; ++id) {
-    const SegmentPosition position = get_segment_position(dataset, id);
-    if (std::exchange(listed_time, position.time) != position.time) {
-      NEARCUT_ASSIGN_OR_RETURN(durable_positions,
-                               session.list_durable_segments({position.time, position.time + 1}));
-    }
-    pending.is_pending.push_back(!durable_positions.contains(position));
-    if (pending.is_pending.back()) {
-      Region region = get_segment_region(dataset, position);
-      region.time = intersect_ranges(region.time, dataset.extents.back().time);
-      pending.time = {pending.time.empty() ? region.time.begin : pending.time.begin,
-                      region.time.end};
-      pending.cell_count += region.get_cell_count();
-    }
-  }
-  return pending;
-}
-
-/// Explains why a commit lacks shards although every part has finished.
-tl::unexpected<Error> make_missing_shards_error(std::int64_t shard_count,
-                                                std::string_view part_states) {
-  std::vector<std::string> outdated_parts;
-  for (std::size_t index = 0; index < part_states.size(); ++index) {
-    if (part_states[index] == kPartOutdated) {
-      outdated_parts.push_back(fmt::format("{}/{}", index + 1, part_states.size()));
-    }
-  }
-  if (outdated_parts.empty()) {
-    return make_error(
-        ErrorCode::unavailable,
-        "{} shards were lost before the commit; repeat the command{} to send them again",
-        shard_count, part_states.size() > 1 ? " for each part" : "");
-  }
-  return make_error(ErrorCode::failed_precondition,
-                    "this part is stored, but no version is committed: other parts had different "
-                    "sources or options, have expired or were aborted, or preceded a change of the "
-                    "dataset; repeat the command with --part {}",
-                    join_names(outdated_parts));
-}
-
 /// Returns whether queries interpret the values and the time bounds of both versions alike.
 bool have_same_meaning(const Dataset& left, const Dataset& right) {
   const auto get_meaning = [](const DatasetVariable& variable) {
@@ -115,39 +50,31 @@ bool have_same_meaning(const Dataset& left, const Dataset& right) {
 
 class SourceIngest {
  public:
-  /// `paths` is empty at first. It outlasts a restart, because standard input is read only once.
   SourceIngest(const Connection& connection, const IngestOptions& options,
-               std::vector<std::filesystem::path> paths = {})
+               std::vector<std::filesystem::path> paths)
       : connection_(connection),
         options_(options),
         paths_(std::move(paths)),
         is_change_(is_change_mode(options.mode)) {}
 
-  Result<IngestSummary> run_ingest(int try_count = 1) {
-    NEARCUT_RETURN_IF_ERROR(validate_dataset_name(options_.dataset_name));
-    if (options_.memory_bytes < kMinIngestMemoryBytes) {
-      return make_error(ErrorCode::invalid_argument, "--memory is {}, but ingest needs at least {}",
-                        format_byte_size(options_.memory_bytes),
-                        format_byte_size(kMinIngestMemoryBytes));
-    }
-    NEARCUT_RETURN_IF_ERROR(is_change_ ? prepare_change() : prepare_new_version());
+  /// `existing` is the suffix of the dataset that a change continues.
+  Result<IngestSummary> run_ingest(std::optional<Dataset> existing, int try_count = 1) {
+    NEARCUT_RETURN_IF_ERROR(existing ? prepare_change(*std::move(existing))
+                                     : prepare_new_version());
     if (summary_.new_step_count + summary_.replaced_step_count == 0) {
       return finish_empty_change(try_count);
     }
     const auto opened_session = IngestSession::begin(connection_, build_request());
     if (!opened_session) {
-      // The other write may be the late commit of an earlier run of this command.
       const Error& error = opened_session.error();
-      const bool is_append = is_change_ && summary_.replaced_step_count == 0;
-      return is_append && error.code == ErrorCode::failed_precondition
-                 ? restart_ingest(try_count, error)
-                 : tl::make_unexpected(error);
+      return is_append_conflict(options_, summary_, error) ? restart_ingest(try_count, error)
+                                                           : tl::make_unexpected(error);
     }
     const std::unique_ptr<IngestSession>& session = *opened_session;
     series_.dataset.omitted_step_count = session->get_dataset().omitted_step_count;
-    NEARCUT_RETURN_IF_ERROR(report_part(*session, /*is_finished=*/false));
-    NEARCUT_RETURN_IF_ERROR(upload_part(*session));
-    NEARCUT_RETURN_IF_ERROR(commit_version(*session));
+    const AttemptInput input{std::bind_front(&SourceIngest::upload_part, this, std::ref(*session)),
+                             [this] { return check_sources_unchanged(); }};
+    NEARCUT_RETURN_IF_ERROR(run_attempt(*session, options_, input, summary_));
     return summary_;
   }
 
@@ -171,7 +98,10 @@ class SourceIngest {
       return tl::make_unexpected(conflict);
     }
     series_ = {};
-    return SourceIngest(connection_, options_, std::move(paths_)).run_ingest(try_count + 1);
+    NEARCUT_ASSIGN_OR_RETURN(Dataset existing,
+                             fetch_dataset_suffix(connection_, options_.dataset_name));
+    return SourceIngest(connection_, options_, std::move(paths_))
+        .run_ingest(std::move(existing), try_count + 1);
   }
 
   IngestRequest build_request() const {
@@ -188,15 +118,12 @@ class SourceIngest {
     if (summary_.replaced_step_count > 0) {
       request.may_discard_data = true;
       request.confirm_replacement =
-          std::bind_front(options_.confirm_update, summary_.replaced_step_count);
+          std::bind_front(options_.confirm_update, summary_.replaced_step_count, "time step");
     }
     return request;
   }
 
   Status scan_sources(const std::optional<Dataset>& existing) {
-    if (paths_.empty()) {
-      NEARCUT_ASSIGN_OR_RETURN(paths_, find_ingest_paths(options_));
-    }
     NEARCUT_ASSIGN_OR_RETURN(series_,
                              existing ? scan_added_sources(connection_, options_, paths_, *existing)
                                       : scan_new_sources(options_, paths_));
@@ -213,14 +140,6 @@ class SourceIngest {
   }
 
   Status prepare_new_version() {
-    // Reports an unreachable cluster or a missing permission before the scan, which may be long.
-    // A replacement must work even if the metadata of the existing dataset is lost.
-    if (options_.mode == IngestMode::create) {
-      const Result<Dataset> existing = fetch_dataset_suffix(connection_, options_.dataset_name);
-      if (!existing && existing.error().code != ErrorCode::not_found) {
-        return tl::make_unexpected(existing.error());
-      }
-    }
     NEARCUT_RETURN_IF_ERROR(scan_sources(std::nullopt));
     Dataset& dataset = series_.dataset;
     NEARCUT_ASSIGN_OR_RETURN(const std::size_t max_segment_bytes,
@@ -233,9 +152,10 @@ class SourceIngest {
     return {};
   }
 
-  Status prepare_change() {
-    NEARCUT_ASSIGN_OR_RETURN(Dataset existing,
-                             fetch_dataset_suffix(connection_, options_.dataset_name));
+  Status prepare_change(Dataset existing) {
+    if (is_swath(existing.grid)) {
+      return make_changed_dataset_error(existing.name, existing.version);
+    }
     if (existing.provenance) {
       return make_saved_change_error(existing.name);
     }
@@ -373,30 +293,6 @@ class SourceIngest {
     return {};
   }
 
-  bool is_part_empty(const IngestSession& session, std::int64_t part_index) const {
-    return get_part_segment_ids(session.get_dataset(), part_index, options_.part_count).empty();
-  }
-
-  /// Returns the states of all parts. A part without segments may run after the commit, so it is
-  /// not recorded, and the other parts treat it as finished.
-  Result<std::string> report_part(IngestSession& session, bool is_finished) const {
-    if (options_.part_count == 1) {
-      return std::string{is_finished ? kPartFinished : kPartUnfinished};
-    }
-    if (is_part_empty(session, options_.part_index)) {
-      return std::string(options_.part_count, kPartUnfinished);
-    }
-    NEARCUT_ASSIGN_OR_RETURN(
-        std::string states,
-        session.report_part(options_.part_index, options_.part_count, is_finished));
-    for (std::int64_t index = 0; index < std::ssize(states); ++index) {
-      if (is_part_empty(session, index)) {
-        states[index] = kPartFinished;
-      }
-    }
-    return states;
-  }
-
   Status check_sources_unchanged() const {
     for (const SourceFile& file : series_.files) {
       NEARCUT_RETURN_IF_ERROR(check_source_unchanged(file));
@@ -404,21 +300,14 @@ class SourceIngest {
     return {};
   }
 
-  Status upload_part(IngestSession& session) {
+  Status upload_part(IngestSession& session, const PendingSegments& pending) {
     const Dataset& dataset = session.get_dataset();
-    const IndexRange segment_ids =
-        get_part_segment_ids(dataset, options_.part_index, options_.part_count);
-    NEARCUT_ASSIGN_OR_RETURN(const PendingSegments pending,
-                             find_pending_segments(session, segment_ids));
-    summary_.uploaded_segment_count = std::ranges::count(pending.is_pending, true);
-    summary_.reused_segment_count = segment_ids.size() - summary_.uploaded_segment_count;
     std::uint64_t total_bytes = 0;
     for (const DatasetVariable& variable : dataset.variables) {
       total_bytes += pending.cell_count * get_element_bytes(variable.stored_type);
     }
     const auto is_segment_pending = [&](const SegmentPosition& position) {
-      const std::int64_t id = get_segment_id(dataset, position);
-      return segment_ids.contains(id) && pending.is_pending[id - segment_ids.begin];
+      return pending.contains(dataset, position);
     };
     const auto report_progress = [&](std::uint64_t shard_bytes) {
       summary_.uploaded_bytes += shard_bytes;
@@ -430,21 +319,6 @@ class SourceIngest {
     NEARCUT_ASSIGN_OR_RETURN(summary_.spill_file_bytes,
                              upload_segments(session, series_, {pending.time, is_segment_pending},
                                              plan_, report_progress));
-    return {};
-  }
-
-  Status commit_version(IngestSession& session) {
-    NEARCUT_RETURN_IF_ERROR(check_sources_unchanged());
-    NEARCUT_ASSIGN_OR_RETURN(const std::string part_states,
-                             report_part(session, /*is_finished=*/true));
-    NEARCUT_ASSIGN_OR_RETURN(const IngestOutcome outcome, session.commit([this](std::int64_t) {
-      options_.report_progress(1, "committing");
-    }));
-    if (outcome.committed_version == 0 && part_states.find(kPartUnfinished) == std::string::npos) {
-      return make_missing_shards_error(outcome.missing_shard_count, part_states);
-    }
-    summary_.version = outcome.committed_version;
-    summary_.missing_shard_count = outcome.missing_shard_count;
     return {};
   }
 
@@ -462,7 +336,31 @@ class SourceIngest {
 }  // namespace
 
 Result<IngestSummary> ingest_sources(const Connection& connection, const IngestOptions& options) {
-  return SourceIngest(connection, options).run_ingest();
+  NEARCUT_RETURN_IF_ERROR(validate_dataset_name(options.dataset_name));
+  if (options.memory_bytes < kMinIngestMemoryBytes) {
+    return make_error(ErrorCode::invalid_argument, "--memory is {}, but ingest needs at least {}",
+                      format_byte_size(options.memory_bytes),
+                      format_byte_size(kMinIngestMemoryBytes));
+  }
+  // Reports an unreachable cluster or a missing permission before the scan, which may be long.
+  // A replacement must work even if the metadata of the existing dataset is lost.
+  std::optional<Dataset> existing;
+  if (options.mode != IngestMode::replace) {
+    Result<Dataset> suffix = fetch_dataset_suffix(connection, options.dataset_name);
+    if (is_change_mode(options.mode)) {
+      NEARCUT_ASSIGN_OR_RETURN(existing, std::move(suffix));
+    } else if (!suffix && suffix.error().code != ErrorCode::not_found) {
+      return tl::make_unexpected(suffix.error());
+    }
+  }
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<std::filesystem::path> paths, find_ingest_paths(options));
+  NEARCUT_ASSIGN_OR_RETURN(const SourceLayout layout,
+                           choose_source_layout(options, paths, existing ? &*existing : nullptr));
+  if (layout == SourceLayout::swath) {
+    NEARCUT_ASSIGN_OR_RETURN(const std::vector<GranuleSource> sources, list_granule_files(paths));
+    return ingest_granules(connection, options, sources);
+  }
+  return SourceIngest(connection, options, std::move(paths)).run_ingest(std::move(existing));
 }
 
 }  // namespace nearcut

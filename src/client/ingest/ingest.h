@@ -52,10 +52,18 @@ struct IngestOptions {
   std::function<void(std::string_view message)> report_warning;
   /// See IngestRequest::confirm_replacement.
   std::function<Status()> confirm_replacement;
-  /// Is called instead in an update that replaces steps.
-  std::function<Status(std::int64_t replaced_step_count)> confirm_update;
+  /// Is called instead in an update that replaces time steps or granules, which `noun` names.
+  std::function<Status(std::int64_t replaced_count, std::string_view noun)> confirm_update;
 };
 
+struct PixelCounts {
+  std::int64_t stored = 0;
+  /// The cells of the granules that are not stored.
+  std::int64_t without_position = 0;
+  std::int64_t without_time = 0;
+};
+
+/// For a swath, the counts of steps are those of granules, and new ones include replacements.
 struct IngestSummary {
   /// The version that holds the sources, or 0 while other parts are missing.
   std::int64_t version = 0;
@@ -72,6 +80,8 @@ struct IngestSummary {
   /// Before compression.
   std::uint64_t uploaded_bytes = 0;
   std::uint64_t spill_file_bytes = 0;
+  /// Only for a swath.
+  std::optional<PixelCounts> pixels;
 };
 
 /// Stores NetCDF and Zarr sources as a new version of a dataset. After an error or a crash, the

@@ -60,6 +60,10 @@ BeginIngestRequest encode_request(const IngestRequest& request) {
   encoded.set_removed_time_end(request.removed_steps.end);
   encoded.set_has_all_variables(request.has_all_variables);
   encoded.set_replica_count(request.replica_count);
+  for (const IndexRange steps : request.discarded_steps) {
+    encoded.add_removed_step_edges(steps.begin);
+    encoded.add_removed_step_edges(steps.end);
+  }
   if (request.synthetic_seed) {
     encoded.set_synthetic_seed(*request.synthetic_seed);
   }

@@ -63,6 +63,8 @@ struct IngestRequest {
   /// See BeginIngestRequest.
   bool has_all_variables = false;
   std::int64_t replica_count = 0;
+  /// The steps of a swath that the change removes besides its upload, in ascending order.
+  std::vector<IndexRange> discarded_steps;
 };
 
 struct IngestOutcome {

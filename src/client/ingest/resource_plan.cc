@@ -30,4 +30,20 @@ IngestResourcePlan plan_ingest_resources(std::size_t memory_bytes, std::size_t p
   return plan;
 }
 
+IngestResourcePlan plan_swath_resources(std::size_t memory_bytes, std::size_t processor_count,
+                                        std::size_t max_chunk_bytes, std::size_t page_bytes) {
+  constexpr std::size_t kMinStagingBytes = 4 * kMebibyte;
+  IngestResourcePlan plan = plan_ingest_resources(memory_bytes, processor_count, max_chunk_bytes);
+  // Pages are read before shards are written, so their readers also get the memory of the threads.
+  const std::size_t thread_bytes = plan.thread_count * kThreadBytes;
+  const std::size_t shared_bytes = thread_bytes + plan.staging_bytes;
+  plan.reader_count =
+      std::clamp<std::size_t>(shared_bytes / 2 / (page_bytes + kThreadBytes), 1, plan.reader_count);
+  const std::size_t used_bytes =
+      std::max(thread_bytes, plan.reader_count * (page_bytes + kThreadBytes));
+  plan.staging_bytes =
+      std::max(shared_bytes - std::min(used_bytes, shared_bytes), kMinStagingBytes);
+  return plan;
+}
+
 }  // namespace nearcut

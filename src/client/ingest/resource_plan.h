@@ -23,4 +23,10 @@ struct IngestResourcePlan {
                                                        std::size_t processor_count,
                                                        std::size_t max_chunk_bytes);
 
+/// The same for a swath, whose readers each hold `page_bytes` too.
+[[nodiscard]] IngestResourcePlan plan_swath_resources(std::size_t memory_bytes,
+                                                      std::size_t processor_count,
+                                                      std::size_t max_chunk_bytes,
+                                                      std::size_t page_bytes);
+
 }  // namespace nearcut

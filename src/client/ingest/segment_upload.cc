@@ -1,26 +1,14 @@
 #include "client/ingest/segment_upload.h"
 
 #include <bit>
-#include <cstdlib>
 #include <map>
 
 #include "client/ingest/chunk_workers.h"
+#include "client/ingest/compressed_shard.h"
 #include "client/ingest/shard_assembler.h"
-#include "memory/memory_budget.h"
 
 namespace nearcut {
 namespace {
-
-/// Bounds the shards in transit, so that a node syncs them within the timeout of a request.
-constexpr std::size_t kMaxUploadBytes = 256 * kMebibyte;
-/// Running uploads end, or fail, long before this.
-constexpr std::chrono::hours kUploadTimeout{24};
-
-/// /tmp is often held in memory, so the default is /var/tmp.
-std::filesystem::path get_spill_directory() {
-  const char* directory = std::getenv("TMPDIR");
-  return directory == nullptr ? "/var/tmp" : directory;
-}
 
 /// Each incomplete shard wastes a part of its last page.
 std::size_t choose_page_bytes(const Dataset& dataset, IndexRange time) {
@@ -33,7 +21,7 @@ class SegmentUpload {
  public:
   SegmentUpload(IngestSession& session, const SourceSeries& series, const IngestResourcePlan& plan,
                 const std::function<void(std::uint64_t)>& report_progress)
-      : session_(session),
+      : sender_(session),
         dataset_(session.get_dataset()),
         report_progress_(report_progress),
         staging_pool_(plan.staging_bytes, choose_page_bytes(dataset_, dataset_.extents.back().time),
@@ -55,16 +43,6 @@ class SegmentUpload {
 
  private:
   using ShardId = std::pair<std::size_t, SegmentPosition>;
-
-  struct CompressedShard {
-    explicit CompressedShard(SpillPool& pool) : bytes(pool) {}
-    [[nodiscard]] ShardInput get_input() const {
-      return {size, std::bind_front(&SpillBuffer::read_at, &bytes)};
-    }
-
-    SpillBuffer bytes;
-    std::uint64_t size = 0;
-  };
 
   /// The quality shard of a segment, which is kept until all its layered shards have started.
   struct QualityShard {
@@ -122,24 +100,14 @@ class SegmentUpload {
     }
   }
 
-  /// Compresses into the staging pool, which keeps a shard of any size within the memory limit.
   Status compress_shard(const ShardId& id, const CompressedShard* quality, CompressedShard& shard) {
     std::optional<ShardCellReader> quality_reader;
     if (quality != nullptr) {
       NEARCUT_ASSIGN_OR_RETURN(quality_reader, ShardCellReader::open(quality->get_input()));
     }
-    SpillBuffer spool(staging_pool_);
-    NEARCUT_ASSIGN_OR_RETURN(
-        ShardWriter writer,
-        ShardWriter::create(get_descriptor(id),
-                            std::bind_front(&SpillBuffer::write_at, &shard.bytes),
-                            {std::bind_front(&SpillBuffer::write_at, &spool),
-                             std::bind_front(&SpillBuffer::read_at, &spool)},
-                            layer_rules_[id.first]));
-    NEARCUT_RETURN_IF_ERROR(
-        get_assembler(id).move_cells(writer, quality_reader ? &*quality_reader : nullptr));
-    NEARCUT_ASSIGN_OR_RETURN(shard.size, writer.finish());
-    return {};
+    return shard.write_shard(get_descriptor(id), layer_rules_[id.first], [&](ShardWriter& writer) {
+      return get_assembler(id).move_cells(writer, quality_reader ? &*quality_reader : nullptr);
+    });
   }
 
   Status finish_shard(const ShardId& id, const CompressedShard* quality) {
@@ -150,7 +118,7 @@ class SegmentUpload {
       quality_shards_[id.second].shard = shard;
       start_layered_shards(id.second);
     }
-    NEARCUT_RETURN_IF_ERROR(send_shard(id.second, *shard));
+    NEARCUT_RETURN_IF_ERROR(sender_.send_shard(id.second, *shard));
     const ShardDescriptor descriptor = get_descriptor(id);
     const std::lock_guard lock(mutex_);
     assemblers_.erase(id);
@@ -158,19 +126,10 @@ class SegmentUpload {
     return {};
   }
 
-  /// A shard larger than kMaxUploadBytes is sent alone.
-  Status send_shard(const SegmentPosition& position, const CompressedShard& shard) {
-    NEARCUT_ASSIGN_OR_RETURN(
-        const Reservation reservation,
-        upload_budget_.reserve_bytes(std::min(shard.size, kMaxUploadBytes), kUploadTimeout));
-    return session_.upload_shard(position, shard.get_input());
-  }
-
-  IngestSession& session_;
+  ShardSender sender_;
   const Dataset& dataset_;
   const std::function<void(std::uint64_t)>& report_progress_;
   SpillPool staging_pool_;
-  MemoryBudget upload_budget_{"upload", kMaxUploadBytes};
   std::mutex mutex_;
   std::map<ShardId, ShardAssembler> assemblers_;
   /// One per variable.

@@ -6,19 +6,25 @@
 #include "client/ingest/ingest_session.h"
 #include "sources/profile/profile_toml.h"
 #include "sources/series/source_paths.h"
+#include "sources/swath/swath_detection.h"
 
 namespace nearcut {
 namespace {
 
 using Paths = std::vector<std::filesystem::path>;
 
+void report_scanned_count(const IngestOptions& options, std::size_t total_count,
+                          std::size_t count) {
+  options.report_progress(static_cast<double>(count) / static_cast<double>(total_count),
+                          fmt::format("checking file {} of {}", count, total_count));
+}
+
 Result<SourceSeries> scan_with_progress(const IngestOptions& options, const Paths& paths,
                                         const SeriesOptions& series_options,
                                         std::optional<ExistingDataset> existing) {
-  return scan_source_series(paths, series_options, std::move(existing), [&](std::size_t count) {
-    options.report_progress(static_cast<double>(count) / static_cast<double>(paths.size()),
-                            fmt::format("checking file {} of {}", count, paths.size()));
-  });
+  return scan_source_series(
+      paths, series_options, std::move(existing),
+      std::bind_front(report_scanned_count, std::cref(options), paths.size()));
 }
 
 /// A dataset that was created without --variables gets every variable of its later files.
@@ -39,10 +45,6 @@ Result<bool> should_load_new_variables(const Connection& connection, SourceSerie
   return false;
 }
 
-Result<std::string> format_series_profile(const SourceSeries& series) {
-  return format_dataset_profile(series.dataset, series.open_questions);
-}
-
 }  // namespace
 
 Result<Paths> find_ingest_paths(const IngestOptions& options) {
@@ -50,6 +52,33 @@ Result<Paths> find_ingest_paths(const IngestOptions& options) {
   Result<Paths> paths = find_source_paths(options.path_arguments, warnings);
   std::ranges::for_each(warnings, options.report_warning);
   return paths;
+}
+
+Result<SourceLayout> choose_source_layout(const IngestOptions& options, const Paths& paths,
+                                          const Dataset* existing) {
+  const CfOptions& cf_options = options.series_options.cf_options;
+  const bool has_pixels =
+      existing != nullptr ? is_swath(*existing) : are_swath_sources(paths, cf_options);
+  const SourceLayout layout = has_pixels ? SourceLayout::swath : SourceLayout::grid;
+  if (cf_options.profile.layout.value_or(layout) != layout) {
+    return make_error(ErrorCode::invalid_argument,
+                      "dataset '{}' has the layout '{}', which an append cannot change",
+                      options.dataset_name, kSourceLayoutNames[static_cast<std::size_t>(layout)]);
+  }
+  return layout;
+}
+
+Result<GranuleSeries> scan_granules(const IngestOptions& options,
+                                    const std::vector<GranuleSource>& sources,
+                                    const Dataset* existing) {
+  NEARCUT_ASSIGN_OR_RETURN(
+      GranuleSeries series,
+      scan_granule_series(
+          sources, options.series_options, existing,
+          std::bind_front(report_scanned_count, std::cref(options), sources.size())));
+  series.dataset.name = options.dataset_name;
+  std::ranges::for_each(series.warnings, options.report_warning);
+  return series;
 }
 
 Result<SourceSeries> scan_new_sources(const IngestOptions& options, const Paths& paths) {
@@ -84,17 +113,27 @@ Result<SourceSeries> scan_added_sources(const Connection& connection, const Inge
   return series;
 }
 
-Result<std::string> inspect_new_sources(const IngestOptions& options) {
+Result<std::string> inspect_sources(const IngestOptions& options) {
+  std::optional<Connection> connection;
+  std::optional<Dataset> suffix;
+  if (is_change_mode(options.mode)) {
+    NEARCUT_ASSIGN_OR_RETURN(connection, Connection::open_from_environment());
+    NEARCUT_ASSIGN_OR_RETURN(suffix, fetch_dataset_suffix(*connection, options.dataset_name));
+  }
+  const Dataset* const existing = suffix ? &*suffix : nullptr;
+  const auto format_profile = [](const auto& series) {
+    return format_dataset_profile(series.dataset, series.open_questions);
+  };
   NEARCUT_ASSIGN_OR_RETURN(const Paths paths, find_ingest_paths(options));
-  return scan_new_sources(options, paths).and_then(format_series_profile);
-}
-
-Result<std::string> inspect_added_sources(const Connection& connection,
-                                          const IngestOptions& options) {
-  NEARCUT_ASSIGN_OR_RETURN(const Dataset suffix,
-                           fetch_dataset_suffix(connection, options.dataset_name));
-  NEARCUT_ASSIGN_OR_RETURN(const Paths paths, find_ingest_paths(options));
-  return scan_added_sources(connection, options, paths, suffix).and_then(format_series_profile);
+  NEARCUT_ASSIGN_OR_RETURN(const SourceLayout layout,
+                           choose_source_layout(options, paths, existing));
+  if (layout == SourceLayout::swath) {
+    NEARCUT_ASSIGN_OR_RETURN(const std::vector<GranuleSource> sources, list_granule_files(paths));
+    return scan_granules(options, sources, existing).and_then(format_profile);
+  }
+  return (suffix ? scan_added_sources(*connection, options, paths, *suffix)
+                 : scan_new_sources(options, paths))
+      .and_then(format_profile);
 }
 
 }  // namespace nearcut

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/ingest/ingest.h"
+#include "sources/swath/granule_series.h"
 
 // Reads the metadata of the sources of an ingest, and reports the progress and the warnings.
 
@@ -12,6 +13,15 @@ namespace nearcut {
 
 [[nodiscard]] Result<std::vector<std::filesystem::path>> find_ingest_paths(
     const IngestOptions& options);
+
+/// `existing` is the dataset that a change continues, or nullptr.
+[[nodiscard]] Result<SourceLayout> choose_source_layout(
+    const IngestOptions& options, const std::vector<std::filesystem::path>& paths,
+    const Dataset* existing);
+
+[[nodiscard]] Result<GranuleSeries> scan_granules(const IngestOptions& options,
+                                                  const std::vector<GranuleSource>& sources,
+                                                  const Dataset* existing);
 
 [[nodiscard]] Result<SourceSeries> scan_new_sources(
     const IngestOptions& options, const std::vector<std::filesystem::path>& paths);
@@ -21,9 +31,8 @@ namespace nearcut {
     const Connection& connection, const IngestOptions& options,
     const std::vector<std::filesystem::path>& paths, const Dataset& suffix);
 
-/// These return the profile that the ingest would store, with its open questions, as TOML.
-[[nodiscard]] Result<std::string> inspect_new_sources(const IngestOptions& options);
-[[nodiscard]] Result<std::string> inspect_added_sources(const Connection& connection,
-                                                        const IngestOptions& options);
+/// Returns the profile that the ingest would store, with its open questions, as TOML. Only a change
+/// needs the cluster.
+[[nodiscard]] Result<std::string> inspect_sources(const IngestOptions& options);
 
 }  // namespace nearcut

@@ -11,6 +11,7 @@
 #include "filters/regrid/coverage.h"
 #include "filters/regrid/target_grid.h"
 #include "filters/regrid/weighted_mean.h"
+#include "filters/swath/bin_pixels.h"
 #include "grid/axis_factory.h"
 
 namespace nearcut {
@@ -26,6 +27,9 @@ struct RegridParameters {
   bool is_cropped = false;
   double min_valid_fraction = 0;
   bool has_default_fraction = true;
+  /// These two apply only to pixels.
+  std::optional<PixelPeriod> period;
+  bool has_counts = false;
 };
 
 RegridParameters read_parameters(JsonObjectReader& reader) {
@@ -42,6 +46,8 @@ RegridParameters read_parameters(JsonObjectReader& reader) {
   const auto min_valid_fraction = reader.get_optional<double>("min_valid_fraction");
   parameters.min_valid_fraction = min_valid_fraction.value_or(method == "bilinear" ? 1 : 0);
   parameters.has_default_fraction = !min_valid_fraction;
+  parameters.period = read_pixel_period(reader);
+  parameters.has_counts = reader.get_optional<bool>("count").value_or(false);
   if (parameters.resolution.has_value() == parameters.dataset_name.has_value()) {
     reader.record_error("exactly one of 'resolution' and 'grid' is required");
   }
@@ -77,6 +83,7 @@ Result<Grid> make_target_grid(const Grid& source, const Box& box,
     return make_regular_target_grid(source, box, *parameters.resolution);
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto dataset, resolve_dataset(*parameters.dataset_name));
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(dataset->grid, "regrid"));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lat));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lon));
   return make_dataset_target_grid(source, box, dataset->grid, parameters.is_cropped);
@@ -201,6 +208,12 @@ void add_coverage_columns(Schema& output, RegridWeights& weights) {
 }
 
 Status bind_regrid(const RegridParameters& parameters, Schema& schema) {
+  if (parameters.period || parameters.has_counts) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "filter 'regrid': 'period' and 'count' apply only to the pixels of a swath; on "
+        "a grid, use 'reduce_time' with 'resample' or the statistic 'count'");
+  }
   for (StreamVariable& variable : schema.variables) {
     if (parameters.method == RegridMethod::nearest) {
       ensure_fill_value(variable);
@@ -297,6 +310,22 @@ FilterPlanResult create_regrid_plan(const RegridParameters& parameters,
   return create_weighted_mean_plan(arguments.input_schema, std::move(schema), std::move(weights));
 }
 
+Result<LogicalFilter> make_pixel_regrid(const RegridParameters& parameters) {
+  if (parameters.method != RegridMethod::conservative || !parameters.has_default_fraction) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'regrid' averages the pixels of a swath that are centred in each "
+                      "cell, so it takes no other 'method' and no 'min_valid_fraction'; to require "
+                      "a number of pixels, set 'count' and 'mask' the result");
+  }
+  const auto make_grid = [parameters](const Grid& source,
+                                      const FilterArguments& arguments) -> Result<Grid> {
+    NEARCUT_RETURN_IF_ERROR(write_normal_forms(parameters, arguments));
+    return make_target_grid(source, arguments.box, parameters, arguments.resolve_dataset);
+  };
+  return make_binning_filter(
+      {parameters.period.value_or(PixelPeriod::day), parameters.has_counts, make_grid});
+}
+
 LogicalFilter parse_regrid(JsonObjectReader& reader) {
   const RegridParameters parameters = read_parameters(reader);
   const bool is_average = parameters.method != RegridMethod::nearest;
@@ -307,7 +336,8 @@ LogicalFilter parse_regrid(JsonObjectReader& reader) {
                   .fills_partial_cells = is_average && parameters.min_valid_fraction == 0,
                   .erodes_valid_area = parameters.method == RegridMethod::bilinear &&
                                        parameters.has_default_fraction,
-                  .measures_coverage = parameters.method == RegridMethod::conservative}},
+                  .measures_coverage = parameters.method == RegridMethod::conservative},
+       .make_pixel_filter = std::bind_front(make_pixel_regrid, parameters)},
       parameters, create_regrid_plan, bind_regrid);
 }
 

@@ -65,12 +65,12 @@ TileCounts get_tile_counts(const Dataset& dataset) {
 
 Status validate_granule_pages(const Dataset& dataset) {
   const Grid& grid = dataset.grid;
-  if (!is_swath(dataset) && grid.lat->name != "scan_line" && grid.lon->name != "scan_pixel") {
+  if (!is_swath(dataset) && !is_swath(grid) && !has_kind(*grid.lon, AxisKind::scan_pixel)) {
     return {};
   }
   const BlockShape& shape = dataset.layout.segment_shape;
   const bool is_valid =
-      grid.lat->name == "scan_line" && grid.lon->name == "scan_pixel" &&
+      is_swath(grid) && has_kind(*grid.lon, AxisKind::scan_pixel) &&
       is_dimension_of_kind(*grid.time, AxisKind::time) && !grid.level->is_dimension &&
       grid.lat->size() % shape.lat == 0 && grid.lon->size() % shape.lon == 0 &&
       std::ssize(dataset.granule_pages) == grid.time->size() &&

@@ -115,6 +115,10 @@ bool parse_step_period(std::string_view text, SourceProfile& profile) {
   return !profile.step_period && parse_enumerator(kStepPeriodNames, text, profile.step_period);
 }
 
+bool parse_layout(std::string_view text, SourceProfile& profile) {
+  return !profile.layout && parse_enumerator(kSourceLayoutNames, text, profile.layout);
+}
+
 bool parse_cell_edges(std::string_view text, SourceProfile& profile) {
   return parse_assignment_list(text, [&](const std::string& axis_name, const std::string& value) {
     std::optional<CellEdges> edges;
@@ -153,6 +157,9 @@ constexpr ProfileOption kProfileOptions[] = {
     {"--step-period", "PERIOD",
      "The period that a time step stands for (one of bounds, spacing, day, month, year)",
      parse_step_period},
+    {"--layout", "grid|swath",
+     "Whether all files share their positions, or are the granules of a swath or track",
+     parse_layout},
     {"--cell-edges", "lat|lon=EDGES",
      "Where the cells of an axis end (EDGES is one of bounds, midpoints, spacing)",
      parse_cell_edges},

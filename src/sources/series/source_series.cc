@@ -38,28 +38,6 @@ std::optional<std::int64_t> find_equal_step(const std::vector<double>& times, do
              : std::nullopt;
 }
 
-/// Keeps the attributes on which all files agree, and the distinct values of those that a user of
-/// the data must cite.
-void merge_global_attributes(const Attributes& attributes, Attributes& merged) {
-  constexpr std::string_view kCitationAttributeNames[] = {"license", "references",
-                                                          "product_version"};
-  constexpr std::size_t kMaxJoinedLength = 4096;
-  std::erase_if(merged, [&](const auto& entry) {
-    const auto other = attributes.find(entry.first);
-    const bool is_joined = std::ranges::count(kCitationAttributeNames, entry.first) > 0 &&
-                           std::holds_alternative<std::string>(entry.second);
-    return !is_joined && (other == attributes.end() || other->second != entry.second);
-  });
-  for (const std::string_view name : kCitationAttributeNames) {
-    const auto text = get_attribute<std::string>(attributes, name);
-    const auto joined = get_attribute<std::string>(merged, name);
-    if (!text.empty() && joined.size() < kMaxJoinedLength &&
-        fmt::format("; {}; ", joined).find(fmt::format("; {}; ", text)) == std::string::npos) {
-      merged[std::string(name)] = joined.empty() ? text : fmt::format("{}; {}", joined, text);
-    }
-  }
-}
-
 class SeriesBuilder {
  public:
   SeriesBuilder(const SeriesOptions& options, SeriesProfile profile,
@@ -575,6 +553,26 @@ Result<SourceSeries> scan_source_series(const std::vector<std::filesystem::path>
     }
   }
   return builder.finish_series();
+}
+
+void merge_global_attributes(const Attributes& attributes, Attributes& merged) {
+  constexpr std::string_view kCitationAttributeNames[] = {"license", "references",
+                                                          "product_version"};
+  constexpr std::size_t kMaxJoinedLength = 4096;
+  std::erase_if(merged, [&](const auto& entry) {
+    const auto other = attributes.find(entry.first);
+    const bool is_joined = std::ranges::count(kCitationAttributeNames, entry.first) > 0 &&
+                           std::holds_alternative<std::string>(entry.second);
+    return !is_joined && (other == attributes.end() || other->second != entry.second);
+  });
+  for (const std::string_view name : kCitationAttributeNames) {
+    const auto text = get_attribute<std::string>(attributes, name);
+    const auto joined = get_attribute<std::string>(merged, name);
+    if (!text.empty() && joined.size() < kMaxJoinedLength &&
+        fmt::format("; {}; ", joined).find(fmt::format("; {}; ", text)) == std::string::npos) {
+      merged[std::string(name)] = joined.empty() ? text : fmt::format("{}; {}", joined, text);
+    }
+  }
 }
 
 std::int32_t find_step_file(const SourceSeries& series, std::int64_t step_index) {

@@ -80,6 +80,10 @@ struct ExistingDataset {
     std::optional<ExistingDataset> existing_dataset = std::nullopt,
     const std::function<void(std::size_t scanned_count)>& report_progress = {});
 
+/// Keeps the attributes on which all files agree, and the distinct values of those that a user of
+/// the data must cite.
+void merge_global_attributes(const Attributes& attributes, Attributes& merged);
+
 /// Returns a file that has element `step_index` of the time axis, or kNoSourceFile.
 [[nodiscard]] std::int32_t find_step_file(const SourceSeries& series, std::int64_t step_index);
 
