@@ -44,6 +44,8 @@ class FilterMethods(abc.ABC):
         grid: str | DatasetReference | None = None,
         crop: bool | None = None,
         min_valid_fraction: float | None = None,
+        period: Literal["hour", "day", "month", "season", "year", "all"] | None = None,
+        count: bool | None = None,
         **options: Unpack[Placement],
     ) -> Self:
         """Regrids to `resolution` degrees, or to the grid of the latest version of `grid`.
@@ -55,6 +57,10 @@ class FilterMethods(abc.ABC):
             and the box. Default: `false`.
         min_valid_fraction: The least weight of valid input in a target cell, within 1e-9 and the
             coordinates' rounding noise. Default: 0; 1 for `bilinear`.
+        period: For a swath: the pixels of each such period in UTC become one time step. Default:
+            `day`.
+        count: For a swath: adds `<variable>_count`, the number of averaged pixels. Default:
+            `false`.
         """
         parameters: dict[str, Any] = {
             "resolution": resolution,
@@ -62,6 +68,8 @@ class FilterMethods(abc.ABC):
             "grid": get_grid_name(grid),
             "crop": crop,
             "min_valid_fraction": min_valid_fraction,
+            "period": period,
+            "count": count,
         }
         return self.filter("regrid", **parameters, **options)
 

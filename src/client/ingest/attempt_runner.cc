@@ -79,7 +79,8 @@ Result<std::string> report_part(IngestSession& session, const IngestOptions& opt
   if (is_part_empty(session, options, options.part_index)) {
     return std::string(options.part_count, kPartUnfinished);
   }
-  Result<std::string> states = session.report_part(options.part_index, options.part_count, is_finished);
+  Result<std::string> states =
+      session.report_part(options.part_index, options.part_count, is_finished);
   for (std::int64_t index = 0; states && index < std::ssize(*states); ++index) {
     if (is_part_empty(session, options, index)) {
       (*states)[index] = kPartFinished;

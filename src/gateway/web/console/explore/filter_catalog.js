@@ -14,6 +14,8 @@ export const BUILTIN_FILTERS = {
     grid: { type: "text", hint: "DATASET", isAdvanced: true },
     crop: { type: "json", choices: ["true", "false"], isAdvanced: true },
     min_valid_fraction: { type: "number", isAdvanced: true },
+    period: { type: "text", isAdvanced: true, choices: ["hour", "day", "month", "season", "year", "all"] },
+    count: { type: "json", choices: ["true", "false"], isAdvanced: true },
   },
   reduce_time: {
     statistics: { type: "names", hint: "mean, std, max", initial: "mean", isVariadic: true },

@@ -1,0 +1,56 @@
+import numpy as np
+import pytest
+import xarray as xr
+
+from harness.cluster import SAMPLES_DIRECTORY
+from harness.swaths import read_pixels
+from harness.testing.swaths import assert_binned, make_binning_query, select_pixels
+
+DIRECTORY = SAMPLES_DIRECTORY.parent / "grid-samples"
+ASCAT_FILES = ["l2_ascat_orbit_45145.nc", "l2_ascat_orbit_45146.nc"]
+
+pytestmark = pytest.mark.skipif(not DIRECTORY.is_dir(), reason="the sample files are absent")
+
+
+@pytest.mark.parametrize(
+    ("file_names", "name", "dropped_count"),
+    [
+        (["l2p_amsr2.nc"], "sea_surface_temperature", 19901),
+        (["l2p_modis_aqua.nc"], "sea_surface_temperature", 207439),
+        (ASCAT_FILES, "wind_speed", 0),
+        (["l2_jason1_along_track.nc"], "swh_ku", 0),
+    ],
+    ids=["amsr2", "modis", "ascat", "jason"],
+)
+def test_binned_sample_equals_numpy(cluster, dataset_name, file_names, name, dropped_count):
+    paths = [DIRECTORY / file_name for file_name in file_names]
+    # Like xarray, the reference ignores valid ranges.
+    report = cluster.run("ingest", dataset_name, *paths, "--valid-range", "ignore").stderr
+    pixels = read_pixels(paths, [name])
+    assert f"stored {len(pixels['lat'])} pixels, and dropped {dropped_count} without a" in report
+    for resolution in (1, 0.25, 0.2):
+        query = make_binning_query(dataset_name, name, resolution=resolution)
+        assert_binned(cluster.query(query), pixels, name)
+
+
+def test_main_job_flags_work_on_a_granule(cluster, dataset_name, tmp_path):
+    path, name = DIRECTORY / "l2p_amsr2.nc", "sea_surface_temperature"
+    cluster.run("ingest", dataset_name, path)
+    mask = {"name": "mask", "keep": "quality_level >= 4"}
+    daily = cluster.query(make_binning_query(dataset_name, name, [mask], resolution=0.5))
+    pixels = read_pixels([path], [name, "quality_level"])
+    assert_binned(daily, select_pixels(pixels, pixels["quality_level"] >= 4), name)
+
+    flags = ["--variables", name, "--mask", mask["keep"], "--regrid", 0.5, "--time-mean"]
+    cluster.run("query", "--dataset", dataset_name, *flags, "-o", tmp_path / "mean.nc")
+    mean = xr.load_dataset(tmp_path / "mean.nc")[f"{name}_mean"]
+    np.testing.assert_allclose(mean, daily[name].mean("time"), rtol=1e-6)
+
+
+def test_variables_choose_among_several_positions(cluster, dataset_name):
+    path = DIRECTORY / "l2_jason1_along_track.nc"
+    cluster.run("ingest", dataset_name, path, "--variables", "swh_20hz_ku")
+    result = cluster.query(make_binning_query(dataset_name, "swh_20hz_ku"))
+    with xr.open_dataset(path) as file:
+        expected = file.swh_20hz_ku.where(file.lat_20hz.notnull() & file.time_20hz.notnull())
+        assert result.swh_20hz_ku_count.sum() == expected.count() > 20000
