@@ -122,8 +122,8 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
       description["axes"][axis->name] = describe_axis(dataset.grid, *axis, has_coordinates);
     }
   }
-  description["layout"] = is_swath(dataset) ? "swath" : "grid";
   if (is_swath(dataset)) {
+    description["layout"] = "swath";
     description["swath"] = describe_swath(dataset);
   }
   for (const DatasetVariable& variable : dataset.variables) {

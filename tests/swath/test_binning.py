@@ -15,6 +15,7 @@ from harness.testing.swaths import (
 )
 
 CLEAR_SKY = {"name": "mask", "keep": "quality_level >= 4"}
+REGRID = {"name": "regrid", "resolution": 2}
 
 
 def get_seconds(text):
@@ -139,6 +140,7 @@ def test_placement_changes_no_bit(cluster, orbits, placement):
         ({"filters": [{"name": "reduce_time"}]}, "put 'regrid' before it"),
         ({"filters": [{"name": "regrid", "resolution": 1, "method": "nearest"}]}, "no other"),
         ({"box": {"time": ["2021", "2022"]}}, "overlaps no granule"),
+        ({"filters": [{"name": "mask", "keep": "month == 1"}, REGRID]}, "nor such a coordinate"),
         ({"box": {"level": [0, 1]}}, "only time, lat and lon"),
     ],
 )

@@ -53,7 +53,8 @@ const AuxiliaryCoordinate* find_auxiliary_coordinate(const Axis& axis, std::stri
 std::optional<CoordinateValues> find_date_parts(const Grid& grid, Coordinate coordinate) {
   const Axis& time = *grid.time;
   CoordinateValues parts{.axis = GridAxis::time};
-  if (is_dimension_of_kind(time, AxisKind::time)) {
+  // The pixels of one step of a swath differ in their dates.
+  if (is_dimension_of_kind(time, AxisKind::time) && !is_swath(grid)) {
     for (std::int64_t step = 0; step < time.size(); ++step) {
       parts.values.push_back(
           get_date_part(grid.calendar, get_step_midpoint(time, step), coordinate));

@@ -32,6 +32,14 @@ Status bind_pixel_filters(BoundQuery& bound) {
                                       .logical = make_pixel_selection_filter(),
                                       .box = bound.filters.front().box});
   for (; filter != bound.filters.end(); ++filter) {
+    for (const std::string& name : filter->logical.referenced_names) {
+      if (name.find(':') != std::string::npos) {
+        return make_error(
+            ErrorCode::invalid_argument,
+            "filter '{}' combines '{}' with the pixels of swath '{}'; put 'regrid' before it",
+            filter->name, name, dataset.name);
+      }
+    }
     if (filter->logical.make_pixel_filter) {
       NEARCUT_ASSIGN_OR_RETURN(filter->logical, filter->logical.make_pixel_filter());
       if (!filter->get_traits().is_cellwise) {
