@@ -176,8 +176,25 @@ class Client:
     def job(self, job_id: str) -> Job:
         return Job(self._connection, job_id)
 
-    def list_datasets(self) -> list[JsonObject]:
-        return self._connection.request_json("GET", "/v1/datasets")
+    def list_datasets(
+        self, search: str = "", *, time: Bounds = None, lat: Bounds = None, lon: Bounds = None
+    ) -> list[JsonObject]:
+        """Returns the datasets that have every word of `search`, and overlap the given bounds."""
+        bounds = {
+            axis_name: convert_bounds(axis_name, value)
+            for axis_name, value in omit_absent_values(time=time, lat=lat, lon=lon).items()
+            if not is_whole_axis(value)
+        }
+        first_date, last_date = bounds.pop("time", ("", ""))
+        parameters = {"text": search, "first_date": first_date, "last_date": last_date, "after": ""}
+        parameters |= {name: ",".join(map(str, values)) for name, values in bounds.items()}
+        datasets = []
+        while parameters["after"] is not None:
+            query_string = urlencode(parameters, quote_via=quote)
+            page = self._connection.request_json("GET", f"/v1/search?{query_string}")
+            datasets += page["datasets"]
+            parameters["after"] = page["next"]
+        return datasets
 
     def list_jobs(self) -> list[JsonObject]:
         """Returns the user's active and recent jobs; for an administrator, those of all users."""
@@ -205,7 +222,7 @@ class Client:
         return f"nearcut.Client(endpoints={list(self._connection.config.endpoints)})"
 
     def _repr_html_(self) -> str:
-        keys = ("name", "version", "variable_names", "uncompressed_bytes")
+        keys = ("name", "title", "time", "variable_names", "uncompressed_bytes")
         datasets = [{key: dataset[key] for key in keys} for dataset in self.list_datasets()]
         endpoints = list(self._connection.config.endpoints)
         return render_section("nearcut cluster", {"endpoints": endpoints, "datasets": datasets})

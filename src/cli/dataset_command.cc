@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "catalog/records/dataset_versions.h"
 #include "cli/commands.h"
+#include "cli/dataset_list_command.h"
 #include "cli/discard_confirmation.h"
 #include "cli/output.h"
 #include "cli/query_arguments.h"
@@ -46,17 +47,6 @@ std::string format_shape(const Json& shape) {
     }
   }
   return join_names(sizes);
-}
-
-void print_datasets(const Json& datasets) {
-  Table rows{{"NAME", "VERSION", "SHAPE", "SIZE", "VARIABLES"}};
-  for (const Json& dataset : datasets) {
-    rows.push_back({format_value(dataset.at("name")), format_value(dataset.at("version")),
-                    format_shape(dataset.at("shape")),
-                    format_byte_size(dataset.at("uncompressed_bytes")),
-                    format_value(dataset.at("variable_names"))});
-  }
-  print_table(rows);
 }
 
 void print_dataset(const Json& dataset) {
@@ -115,10 +105,6 @@ Status print_resource(const Arguments& arguments, std::string path,
     path += "?version=" + encode_url_component(arguments.get_text("--version"));
   }
   return request_and_print(arguments, {.url = std::move(path)}, print_text);
-}
-
-Status list_datasets(const Arguments& arguments) {
-  return print_resource(arguments, "/v1/datasets", print_datasets);
 }
 
 void print_profile(const Json& response) {
@@ -320,11 +306,7 @@ Command make_dataset_command() {
       .name = "dataset",
       .summary = "List, inspect, tag, correct, refresh, share, delete and restore datasets",
       .subcommands = {
-          {.name = "list",
-           .summary = "List the datasets that you may read",
-           .examples = {"nearcut dataset list"},
-           .parameters = {make_json_flag()},
-           .run = list_datasets},
+          make_dataset_list_command(),
           {.name = "show",
            .summary = "Show a dataset's axes, variables and layout",
            .examples = {"nearcut dataset show sst --json", "nearcut dataset show sst --profile"},

@@ -63,13 +63,7 @@ Status set_list(const Flag& flag, Json& query) {
 }
 
 Status set_number_bounds(const Flag& flag, Json& query) {
-  constexpr std::string_view kForm = "FIRST:LAST or one value, as in -5:5.5";
-  const std::size_t colon_index = flag.text.find(':');
-  NEARCUT_ASSIGN_OR_RETURN(Json first,
-                           parse_flag_number(flag, flag.text.substr(0, colon_index), kForm));
-  NEARCUT_ASSIGN_OR_RETURN(Json last,
-                           parse_flag_number(flag, flag.text.substr(colon_index + 1), kForm));
-  query["box"][get_key(flag)] = {std::move(first), std::move(last)};
+  NEARCUT_ASSIGN_OR_RETURN(query["box"][get_key(flag)], parse_number_range(flag));
   return {};
 }
 
@@ -258,6 +252,16 @@ Result<std::string> build_query_text(const Arguments& arguments) {
     return make_error(ErrorCode::invalid_argument, "a query file or --dataset is required");
   }
   return format_json(query);
+}
+
+Result<std::array<double, 2>> parse_number_range(const Arguments::Value& flag) {
+  constexpr std::string_view kForm = "FIRST:LAST or one value, as in -5:5.5";
+  const std::size_t colon_index = flag.text.find(':');
+  NEARCUT_ASSIGN_OR_RETURN(const Json first,
+                           parse_flag_number(flag, flag.text.substr(0, colon_index), kForm));
+  NEARCUT_ASSIGN_OR_RETURN(const Json last,
+                           parse_flag_number(flag, flag.text.substr(colon_index + 1), kForm));
+  return std::array{first.get<double>(), last.get<double>()};
 }
 
 Result<std::array<std::string, 2>> parse_time_range(const std::string& text) {

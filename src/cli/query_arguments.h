@@ -14,6 +14,9 @@ namespace nearcut {
 /// Returns the query that `arguments` state, as a JSON object. The server validates its contents.
 [[nodiscard]] Result<std::string> build_query_text(const Arguments& arguments);
 
+/// Parses a flag such as --lat: one number, or FIRST:LAST.
+[[nodiscard]] Result<std::array<double, 2>> parse_number_range(const Arguments::Value& flag);
+
 /// Parses the value of --time: one period, or FIRST:LAST.
 [[nodiscard]] Result<std::array<std::string, 2>> parse_time_range(const std::string& text);
 

@@ -12,6 +12,14 @@ namespace nearcut {
 void add_dataset_routes(HttpServer& server, DataCatalog& catalog, CatalogLease& lease,
                         VersionResolver& resolver);
 
+/// Returns whether the lists of datasets show `record` to `user`.
+[[nodiscard]] bool is_listed_dataset(const DataSnapshot& snapshot, const DatasetRecord& record,
+                                     const User& user);
+
+/// /v1/search: finds datasets by words, dates and area.
+void add_search_route(HttpServer& server, DataCatalog& catalog, CatalogLease& lease,
+                      VersionResolver& resolver);
+
 struct ReplicationDependencies {
   EtcdClient& etcd;
   CatalogCache& cache;

@@ -52,10 +52,7 @@ Status list_datasets(const DatasetSources& data, HttpExchange& exchange) {
   const auto snapshot = data.catalog.get_snapshot();
   Json datasets = Json::array();
   snapshot->visit_datasets([&](const DatasetRecord& record) {
-    if (record.has_latest() && !is_job_result_name(record.latest().name()) &&
-        is_user_allowed(record, exchange.get_user()) &&
-        (!record.has_saved_versions() ||
-         check_dataset_access(*snapshot, record.latest().name(), exchange.get_user()))) {
+    if (is_listed_dataset(*snapshot, record, exchange.get_user())) {
       datasets.push_back(summarize_version(record.latest()));
     }
     return true;
@@ -123,6 +120,14 @@ Status locate_segment(const DatasetSources& data, HttpExchange& exchange) {
 }
 
 }  // namespace
+
+bool is_listed_dataset(const DataSnapshot& snapshot, const DatasetRecord& record,
+                       const User& user) {
+  return record.has_latest() && !is_job_result_name(record.latest().name()) &&
+         is_user_allowed(record, user) &&
+         (!record.has_saved_versions() ||
+          check_dataset_access(snapshot, record.latest().name(), user));
+}
 
 void add_dataset_routes(HttpServer& server, DataCatalog& catalog, CatalogLease& lease,
                         VersionResolver& resolver) {

@@ -29,6 +29,7 @@ class NodeDataService final : public WritableDataService {
     node.rpc.set_silence_check(std::bind_front(&PeerStatusTable::check_silence, &peer_statuses_));
     add_write_routes(node);
     add_dataset_routes(node.http_server, catalog_, node.catalog_lease, resolver_);
+    add_search_route(node.http_server, catalog_, node.catalog_lease, resolver_);
     add_replication_routes(node.http_server, replication_);
     node.rpc.set_handler(kProbeReplica, [](const IncomingMessage&, const Rpc::Responder& respond) {
       respond(RpcResponse{});

@@ -130,6 +130,7 @@ def call_query_operations(call_operation):
 
 def call_dataset_operations(call_operation):
     assert call_operation("listDatasets")
+    assert call_operation("searchDatasets", text="sst", first_date="2020", lat="0,9")["datasets"]
     dataset = call_operation("getDataset", dataset="sst", version=1, coordinates=True)
     assert dataset["axes"]["lat"]["values"]
     call_operation("locateSegment", dataset="sst", segment_id=0)

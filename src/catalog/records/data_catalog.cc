@@ -37,10 +37,11 @@ bool is_known_format_key(const std::string& key) {
 /// error. Skips malformed ones.
 template <typename Record>
 Status visit_records(const CatalogState& state, const std::string& prefix, std::string_view text,
-                     const std::function<Status(const Record&)>& visitor) {
+                     const std::function<Status(const Record&)>& visitor,
+                     std::string_view begin_key = "") {
   Status status;
   Record record;
-  state.visit_entries({prefix}, [&](const CatalogState::Entry& entry) {
+  state.visit_entries({prefix, begin_key}, [&](const CatalogState::Entry& entry) {
     if (entry->value.find(text) != std::string::npos && record.ParseFromString(entry->value)) {
       status = visitor(record);
     }
@@ -196,12 +197,14 @@ std::size_t DataSnapshot::count_kept_records() const {
   return kept_.count;
 }
 
-bool DataSnapshot::visit_datasets(const std::function<bool(const DatasetRecord&)>& visitor) const {
-  return visit_records<DatasetRecord>(state, get_dataset_key(""), "",
-                                      [&](const DatasetRecord& record) {
-                                        return visitor(record) ? Status{}
-                                                               : tl::make_unexpected(Error{});
-                                      })
+bool DataSnapshot::visit_datasets(const std::function<bool(const DatasetRecord&)>& visitor,
+                                  std::string_view first_name) const {
+  return visit_records<DatasetRecord>(
+             state, get_dataset_key(""), "",
+             [&](const DatasetRecord& record) {
+               return visitor(record) ? Status{} : tl::make_unexpected(Error{});
+             },
+             get_dataset_key(first_name))
       .has_value();
 }
 

@@ -49,8 +49,10 @@ struct DataSnapshot {
   [[nodiscard]] std::vector<const VersionRecord*> list_versions(std::string_view name) const;
   [[nodiscard]] std::size_t count_kept_records() const;
 
-  /// Returns false if `visitor` has ended the visit by returning false.
-  bool visit_datasets(const std::function<bool(const DatasetRecord&)>& visitor) const;
+  /// Omits the names that precede `first_name`. Returns false if `visitor` has ended the visit by
+  /// returning false.
+  bool visit_datasets(const std::function<bool(const DatasetRecord&)>& visitor,
+                      std::string_view first_name = "") const;
   /// These include suffix records. An empty `name` selects all datasets.
   Status visit_retired_versions(std::string_view name, const VersionVisitor& visitor) const;
   /// Visits the latest versions, and then the retired ones in the order of their keys.

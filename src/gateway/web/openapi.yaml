@@ -169,6 +169,31 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
         default: *error
+  /v1/search:
+    get:
+      operationId: searchDatasets
+      tags: [Datasets]
+      summary: Find datasets by words, dates and area
+      x-role: read
+      parameters:
+        - {name: text, in: query, description: Words that must all occur, schema: *text}
+        - {name: first_date, in: query, description: A full or partial date, schema: *text}
+        - {name: last_date, in: query, description: A full or partial date, schema: *text}
+        - {name: lat, in: query, description: "SOUTH,NORTH", schema: *text}
+        - {name: lon, in: query, description: "WEST,EAST", schema: *text}
+        - {name: after, in: query, description: The `next` of the previous response, schema: *text}
+      responses:
+        "200":
+          description: The matches among the following 256 datasets. `next` is null after the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [datasets, next]
+                properties:
+                  datasets: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
+                  next: {type: [string, "null"]}
+        default: *error
   /v1/datasets/{dataset}:
     parameters:
       - &dataset {name: dataset, in: path, required: true, schema: *text}
@@ -1269,7 +1294,7 @@ components:
               input_blocked_seconds: *number
               output_blocked_seconds: *number
     Dataset:
-      description: A list has only the required members.
+      description: A list has only the required members. A search adds those from `title` to `error`.
       type: object
       required: [name, version, uuid, commit_time, shape, variable_names, uncompressed_bytes]
       properties:
@@ -1280,6 +1305,12 @@ components:
         shape: *counts_by_name
         variable_names: *texts
         uncompressed_bytes: *count
+        title: *text
+        time: {description: The first and the last date, type: [array, "null"], items: *text}
+        lat: {description: South and north, type: [array, "null"], items: {type: number}}
+        lon: {description: West and east, type: [array, "null"], items: {type: number}}
+        resolution_degrees: {type: [number, "null"]}
+        error: {description: Why the dataset could not be searched, type: [string, "null"]}
         calendar: {enum: [standard, proleptic_gregorian, julian, noleap, all_leap, 360_day]}
         attributes: &attributes
           type: object
