@@ -96,11 +96,12 @@ BoundFilter make_region_mask(const BoundFilter& region, const std::vector<Column
                              bool uses_overlap) {
   const auto create_plan = [&region, ids,
                             uses_overlap](const FilterArguments& arguments) -> FilterPlanResult {
-    if (!check_horizontal_axes(arguments.input_schema.grid, "")) {
+    if (!check_horizontal_cells(arguments.input_schema.grid, "")) {
       return nullptr;
     }
     return region.logical.create_region_mask_plan(
-        arguments, ids, uses_overlap ? &region.output_schema->grid : nullptr);
+        arguments, ids,
+        uses_overlap && region.output_schema != nullptr ? &region.output_schema->grid : nullptr);
   };
   return {region.name + "_mask", {.traits = {.is_cellwise = true}, .create_plan = create_plan}};
 }

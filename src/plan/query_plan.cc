@@ -8,6 +8,7 @@
 #include "plan/chain_rules.h"
 #include "plan/computation_id.h"
 #include "plan/fusion.h"
+#include "plan/geometry_filters.h"
 #include "plan/implied_filters.h"
 #include "plan/inputs/named_input.h"
 #include "plan/inputs/requested_versions.h"
@@ -25,6 +26,7 @@ namespace {
 Status rewrite_query(BoundQuery& bound) {
   NEARCUT_RETURN_IF_ERROR(request_coverage_columns(bound));
   NEARCUT_RETURN_IF_ERROR(extend_to_baseline(bound));
+  insert_geometry_filters(bound);
   // Region masks apply to the unpadded grid, so padding is inserted after them.
   insert_region_masks(bound);
   insert_gap_padding(bound);

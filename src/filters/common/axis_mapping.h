@@ -110,4 +110,9 @@ struct HorizontalMapping {
 /// Returns ErrorCode::invalid_argument unless the stream still has the dimensions lat and lon.
 [[nodiscard]] Status check_horizontal_axes(const Grid& grid, std::string_view filter_name);
 
+/// Like check_horizontal_axes(), but also accepts the dimensions y and x of a native grid.
+[[nodiscard]] inline Status check_horizontal_cells(const Grid& grid, std::string_view filter_name) {
+  return has_geometry(grid) ? Status() : check_horizontal_axes(grid, filter_name);
+}
+
 }  // namespace nearcut

@@ -127,14 +127,14 @@ void TileSearch::update_nearest(Vector3 position, NearestCell& nearest) const {
   }
 }
 
-std::vector<NearestCell> find_nearest_cells(const Grid& grid, std::span<const double> lat,
-                                            std::span<const double> lon) {
+std::vector<LocatedCell> locate_positions(const Grid& grid, std::span<const double> lat,
+                                          std::span<const double> lon) {
   std::vector<std::uint32_t> order(lat.size());
   std::iota(order.begin(), order.end(), 0);
   std::erase_if(order, [&](std::uint32_t index) { return std::isnan(lat[index] + lon[index]); });
   const auto get_latitude = [&](std::uint32_t index) { return lat[index]; };
   std::ranges::sort(order, {}, get_latitude);
-  std::vector<NearestCell> cells(lat.size());
+  std::vector<LocatedCell> cells(lat.size());
   const auto search = std::make_unique<TileSearch>();
   visit_tiles(grid, [&](const TileWindow& window) {
     poll_planning_interruption();
@@ -148,7 +148,12 @@ std::vector<NearestCell> find_nearest_cells(const Grid& grid, std::span<const do
       if (!std::exchange(is_loaded, true)) {
         search->load_tile(grid, window);
       }
-      search->update_nearest(make_unit_vector(lat[*index], lon[*index]), cells[*index]);
+      LocatedCell& located = cells[*index];
+      const double previous_distance = located.cell.squared_distance;
+      search->update_nearest(make_unit_vector(lat[*index], lon[*index]), located.cell);
+      if (located.cell.squared_distance < previous_distance) {
+        std::tie(located.lat, located.lon) = search->get_centre(located.cell);
+      }
     }
   });
   return cells;

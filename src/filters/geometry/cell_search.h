@@ -27,6 +27,12 @@ class TileSearch {
   /// Of equally near cells, `nearest` keeps the first that it is given.
   void update_nearest(Vector3 position, NearestCell& nearest) const;
 
+  /// Returns the latitude and the longitude of a cell of the tile.
+  [[nodiscard]] std::pair<double, double> get_centre(const NearestCell& cell) const {
+    const std::int64_t index = window_.get_cell_index(cell.row, cell.column);
+    return {lat_[index], lon_[index]};
+  }
+
  private:
   static constexpr std::int64_t kBlockSize = 8;
 
@@ -56,9 +62,16 @@ class TileSearch {
   std::size_t block_count_ = 0;
 };
 
+struct LocatedCell {
+  NearestCell cell;
+  /// Its centre.
+  double lat = 0;
+  double lon = 0;
+};
+
 /// `lat` and `lon` have the same size. For planning: it polls for interruption.
-[[nodiscard]] std::vector<NearestCell> find_nearest_cells(const Grid& grid,
-                                                          std::span<const double> lat,
-                                                          std::span<const double> lon);
+[[nodiscard]] std::vector<LocatedCell> locate_positions(const Grid& grid,
+                                                        std::span<const double> lat,
+                                                        std::span<const double> lon);
 
 }  // namespace nearcut

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "grid/axis_factory.h"
 #include "stream/planning_monitor.h"
 
 namespace nearcut {
@@ -26,6 +27,43 @@ std::vector<IndexRange> clip_ranges(const std::vector<IndexRange>& ranges, Index
     clipped.push_back(intersect_ranges(*range, columns));
   }
   return clipped;
+}
+
+/// Omits the excluded cells.
+GeographicExtent find_cell_extent(const Grid& grid, const CellRanges& cells) {
+  const HorizontalGeometry& geometry = get_geometry(grid);
+  std::vector<GeographicExtent> extents;
+  std::vector<TileWindow> partial_windows;
+  visit_tiles(grid, [&](const TileWindow& window) {
+    std::int64_t cell_count = 0;
+    for (std::int64_t row = window.rows.begin; row < window.rows.end; ++row) {
+      for (const IndexRange range : clip_ranges(cells[row], window.columns)) {
+        cell_count += range.size();
+      }
+    }
+    if (cell_count == window.tile_rows.size() * window.tile_columns.size()) {
+      extents.push_back(geometry.get_cell_extent(window.tile_index));
+    } else if (cell_count > 0) {
+      partial_windows.push_back(window);
+    }
+  });
+  const auto shapes = std::make_unique<TileShapes>();
+  for (const TileWindow& window : partial_windows) {
+    poll_planning_interruption();
+    shapes->load_tile(grid, window);
+    std::vector<GeographicExtent> cell_extents;
+    for (std::int64_t row = window.rows.begin; row < window.rows.end; ++row) {
+      for (const IndexRange range : clip_ranges(cells[row], window.columns)) {
+        for (std::int64_t column = range.begin; column < range.end; ++column) {
+          if (!shapes->is_excluded(row, column)) {
+            cell_extents.push_back(compute_cell_extent(shapes->get_corners(row, column)));
+          }
+        }
+      }
+    }
+    extents.push_back(unite_extents(std::move(cell_extents)));
+  }
+  return unite_extents(std::move(extents));
 }
 
 }  // namespace
@@ -86,40 +124,30 @@ GeographicExtent compute_cell_extent(const Quadrilateral& corners) {
   return extent;
 }
 
-GeographicExtent find_cell_extent(const Grid& grid, const CellRanges& cells) {
-  const HorizontalGeometry& geometry = get_geometry(grid);
-  std::vector<GeographicExtent> extents;
-  std::vector<TileWindow> partial_windows;
-  visit_tiles(grid, [&](const TileWindow& window) {
-    std::int64_t cell_count = 0;
-    for (std::int64_t row = window.rows.begin; row < window.rows.end; ++row) {
-      for (const IndexRange range : clip_ranges(cells[row], window.columns)) {
-        cell_count += range.size();
-      }
-    }
-    if (cell_count == window.tile_rows.size() * window.tile_columns.size()) {
-      extents.push_back(geometry.get_cell_extent(window.tile_index));
-    } else if (cell_count > 0) {
-      partial_windows.push_back(window);
-    }
-  });
-  const auto shapes = std::make_unique<TileShapes>();
-  for (const TileWindow& window : partial_windows) {
-    poll_planning_interruption();
-    shapes->load_tile(grid, window);
-    std::vector<GeographicExtent> cell_extents;
-    for (std::int64_t row = window.rows.begin; row < window.rows.end; ++row) {
-      for (const IndexRange range : clip_ranges(cells[row], window.columns)) {
-        for (std::int64_t column = range.begin; column < range.end; ++column) {
-          if (!shapes->is_excluded(row, column)) {
-            cell_extents.push_back(compute_cell_extent(shapes->get_corners(row, column)));
-          }
-        }
-      }
-    }
-    extents.push_back(unite_extents(std::move(cell_extents)));
+Result<Grid> make_enclosing_grid(const Grid& grid, const Box& box) {
+  const GeometryHeader& header = get_geometry(grid).get_header();
+  const GeographicExtent extent = find_cell_extent(grid, select_box_cells(grid, box));
+  if (extent.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "empty selection: every selected cell repeats another cell of the grid");
   }
-  return unite_extents(std::move(extents));
+  const double width = extent.east - extent.west;
+  const bool is_whole_circle = width >= kFullCircle - 2 * header.tolerance;
+  const double first_longitude = box.lon ? box.lon->front() : header.first_longitude;
+  // Cells extend beyond the bounds of their centres.
+  const double inner_lon = extent.west + width * (box.lon ? 0.5 : 0.25);
+  const double west =
+      is_whole_circle
+          ? first_longitude
+          : extent.west - kFullCircle * std::floor((inner_lon - first_longitude) / kFullCircle);
+  const auto make_cell = [](double lower, double upper) {
+    return Axis{.values = {(lower + upper) / 2}, .lower_bounds = {lower}, .upper_bounds = {upper}};
+  };
+  Axis lon = make_longitude_axis(make_cell(west, west + (is_whole_circle ? kFullCircle : width)));
+  lon.is_periodic = is_whole_circle;
+  return Grid{grid.calendar, grid.time, grid.level,
+              std::make_shared<Axis>(make_latitude_axis(make_cell(extent.south, extent.north))),
+              std::make_shared<Axis>(std::move(lon))};
 }
 
 }  // namespace nearcut

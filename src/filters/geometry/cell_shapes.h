@@ -39,7 +39,8 @@ class TileShapes {
 /// Returns the extent of a cell, with the bulges of its edges and any pole inside it.
 [[nodiscard]] GeographicExtent compute_cell_extent(const Quadrilateral& corners);
 
-/// Returns the extent of `cells` of a native grid, without those that are excluded.
-[[nodiscard]] GeographicExtent find_cell_extent(const Grid& grid, const CellRanges& cells);
+/// Returns a latitude-longitude grid with one cell, which covers the cells of the native `grid`
+/// inside `box`. Its longitudes have the convention of `box`, or else of `grid`.
+[[nodiscard]] Result<Grid> make_enclosing_grid(const Grid& grid, const Box& box);
 
 }  // namespace nearcut

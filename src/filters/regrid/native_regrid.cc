@@ -4,8 +4,6 @@
 #include <regex>
 
 #include "filters/common/variables.h"
-#include "filters/geometry/cell_shapes.h"
-#include "grid/axis_factory.h"
 
 namespace nearcut {
 
@@ -37,32 +35,6 @@ Region NativeRegrid::find_source_region(
     }
   });
   return region.value_or(make_region({0, 1}, {0, 1}));
-}
-
-Result<Grid> make_enclosing_grid(const Grid& grid, const Box& box) {
-  const GeometryHeader& header = get_geometry(grid).get_header();
-  const GeographicExtent extent = find_cell_extent(grid, select_box_cells(grid, box));
-  if (extent.empty()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "filter 'regrid': every selected cell repeats another cell of the grid");
-  }
-  const double width = extent.east - extent.west;
-  const bool is_whole_circle = width >= kFullCircle - 2 * header.tolerance;
-  const double first_longitude = box.lon ? box.lon->front() : header.first_longitude;
-  // Cells extend beyond the bounds of their centres.
-  const double inner_lon = extent.west + width * (box.lon ? 0.5 : 0.25);
-  const double west =
-      is_whole_circle
-          ? first_longitude
-          : extent.west - kFullCircle * std::floor((inner_lon - first_longitude) / kFullCircle);
-  const auto make_cell = [](double lower, double upper) {
-    return Axis{.values = {(lower + upper) / 2}, .lower_bounds = {lower}, .upper_bounds = {upper}};
-  };
-  Axis lon = make_longitude_axis(make_cell(west, west + (is_whole_circle ? kFullCircle : width)));
-  lon.is_periodic = is_whole_circle;
-  return Grid{grid.calendar, grid.time, grid.level,
-              std::make_shared<Axis>(make_latitude_axis(make_cell(extent.south, extent.north))),
-              std::make_shared<Axis>(std::move(lon))};
 }
 
 void relabel_grid_component(StreamVariable& variable) {

@@ -38,10 +38,6 @@ struct NativeRegrid {
       const std::function<GeographicExtent(const TileWindow&)>& get_tile_extent) const;
 };
 
-/// Returns a latitude-longitude grid with one cell, which covers the cells of the native `grid`
-/// inside `box`. It decides the target grid as an ordinary source does.
-[[nodiscard]] Result<Grid> make_enclosing_grid(const Grid& grid, const Box& box);
-
 /// Relabels a vector component along an axis of a native grid, whose name would denote an eastward
 /// or northward one on the target grid.
 void relabel_grid_component(StreamVariable& variable);

@@ -5,10 +5,12 @@
 
 #include "filters/common/gather.h"
 #include "filters/common/variables.h"
+#include "filters/geometry/cell_shapes.h"
 #include "filters/registry.h"
 #include "filters/regrid/axis_weights.h"
 #include "filters/regrid/block_sums.h"
 #include "filters/regrid/coverage.h"
+#include "filters/regrid/native_regrid.h"
 #include "filters/regrid/target_grid.h"
 #include "filters/regrid/weighted_mean.h"
 #include "filters/swath/bin_pixels.h"
@@ -63,7 +65,11 @@ bool has_modular_longitudes(const RegridParameters& parameters) {
   return !parameters.resolution || is_divisor_of_circle(*parameters.resolution);
 }
 
-Result<Grid> make_source_grid(Grid grid, const RegridParameters& parameters) {
+/// Returns the grid that decides the target cells.
+Result<Grid> make_source_grid(Grid grid, const Box& box, const RegridParameters& parameters) {
+  if (has_geometry(grid)) {
+    return make_enclosing_grid(grid, box);
+  }
   NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(grid, "regrid"));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*grid.lat));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*grid.lon));
@@ -83,6 +89,13 @@ Result<Grid> make_target_grid(const Grid& source, const Box& box,
     return make_regular_target_grid(source, box, *parameters.resolution);
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto dataset, resolve_dataset(*parameters.dataset_name));
+  if (has_geometry(dataset->grid)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'regrid': the grid of dataset '{}' is projected, rotated or "
+                      "curvilinear, but a target needs cells along latitude and longitude; regrid "
+                      "that dataset instead",
+                      dataset->name);
+  }
   NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(dataset->grid, "regrid"));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lat));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lon));
@@ -194,9 +207,7 @@ void allow_coordinate_noise(const Axis& source, const Axis& target, const AxisMa
   }
 }
 
-void add_coverage_columns(Schema& output, RegridWeights& weights) {
-  weights.row_coverages = compute_coverages(*output.grid.lat, weights.mapping.lat);
-  weights.column_coverages = compute_coverages(*output.grid.lon, weights.mapping.lon);
+void add_coverage_columns(Schema& output) {
   const std::size_t variable_count = output.variables.size();
   for (std::size_t index = 0; index < variable_count; ++index) {
     output.variables[index].lineage.coverage_key = index;
@@ -254,11 +265,33 @@ Status write_normal_forms(const RegridParameters& parameters, const FilterArgume
   return {};
 }
 
+FilterPlanResult create_native_plan(const RegridParameters& parameters,
+                                    const FilterArguments& arguments, Schema schema,
+                                    NativeRegrid regrid) {
+  if (parameters.method == RegridMethod::bilinear) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'regrid': method 'bilinear' needs cells along latitude and "
+                      "longitude, but the grid is projected, rotated or curvilinear; use the "
+                      "method 'conservative' or 'nearest'");
+  }
+  std::ranges::for_each(schema.variables, relabel_grid_component);
+  schema.lat_boundaries.assign(schema.grid.lat->size(), Boundary::none);
+  schema.lon_boundaries.assign(schema.grid.lon->size(), Boundary::none);
+  if (parameters.method == RegridMethod::nearest) {
+    return create_native_nearest_plan(std::move(schema), std::move(regrid));
+  }
+  if (arguments.integrated_axes.any()) {
+    add_coverage_columns(schema);
+  }
+  return create_native_mean_plan(std::move(schema), std::move(regrid),
+                                 parameters.min_valid_fraction);
+}
+
 FilterPlanResult create_regrid_plan(const RegridParameters& parameters,
                                     const FilterArguments& arguments) {
   const RegridMethod method = parameters.method;
-  NEARCUT_ASSIGN_OR_RETURN(const Grid source,
-                           make_source_grid(arguments.input_schema.grid, parameters));
+  NEARCUT_ASSIGN_OR_RETURN(
+      const Grid source, make_source_grid(arguments.input_schema.grid, arguments.box, parameters));
   Schema schema = arguments.input_schema;
   NEARCUT_ASSIGN_OR_RETURN(
       schema.grid, make_target_grid(source, arguments.box, parameters, arguments.resolve_dataset));
@@ -280,6 +313,10 @@ FilterPlanResult create_regrid_plan(const RegridParameters& parameters,
   }
   NEARCUT_RETURN_IF_ERROR(bind_regrid(parameters, schema));
   NEARCUT_RETURN_IF_ERROR(write_normal_forms(parameters, arguments));
+  if (has_geometry(arguments.input_schema.grid)) {
+    NativeRegrid regrid{arguments.input_schema.grid, schema.grid, lat_extent, lon_extent};
+    return create_native_plan(parameters, arguments, std::move(schema), std::move(regrid));
+  }
   HorizontalMapping mapping{
       compute_axis_weights(*source.lat, *schema.grid.lat, lat_extent, method,
                            /*is_modular=*/false),
@@ -299,7 +336,9 @@ FilterPlanResult create_regrid_plan(const RegridParameters& parameters,
                            weights.column_threshold_factors);
   }
   if (arguments.integrated_axes.any()) {
-    add_coverage_columns(schema, weights);
+    weights.row_coverages = compute_coverages(*schema.grid.lat, weights.mapping.lat);
+    weights.column_coverages = compute_coverages(*schema.grid.lon, weights.mapping.lon);
+    add_coverage_columns(schema);
   } else if (method == RegridMethod::conservative && parameters.resolution &&
              arguments.whole_longitudes != nullptr) {
     weights.block_size = find_block_size(*arguments.whole_longitudes, *parameters.resolution);

@@ -6,11 +6,13 @@
 #include <tuple>
 
 #include "filters/common/gather.h"
+#include "filters/geometry/cell_search.h"
 #include "filters/registry.h"
 #include "filters/regrid/axis_weights.h"
 #include "filters/select/point_sampler.h"
 #include "filters/select/position_arrays.h"
 #include "filters/time/time_axis.h"
+#include "grid/axis_factory.h"
 
 namespace nearcut {
 namespace {
@@ -18,8 +20,14 @@ namespace {
 constexpr std::size_t kMaxPointCount = 100000;
 constexpr FilterTraits kTraits = {.selects_positions = true};
 
-Result<std::optional<PointCell>> find_nearest_cell(const Grid& grid, double lat, double lon) {
-  NEARCUT_RETURN_IF_ERROR(check_position(lat, lon));
+/// The cells of positions, and their centres. A position without a cell keeps its coordinates.
+struct PointMatches {
+  std::vector<std::optional<PointCell>> cells;
+  std::vector<double> lat;
+  std::vector<double> lon;
+};
+
+std::optional<PointCell> find_nearest_cell(const Grid& grid, double lat, double lon) {
   const double shift = kFullCircle * std::round((grid.lon->values.front() - lon) / kFullCircle);
   const auto rows = SourceAxis(*grid.lat, grid.lat->overlap_tolerance, /*is_repeated=*/false)
                         .compute_nearest_taps(lat);
@@ -33,60 +41,84 @@ Result<std::optional<PointCell>> find_nearest_cell(const Grid& grid, double lat,
       static_cast<std::int32_t>(wrap_index(columns[0].source_index, grid.lon->size()))};
 }
 
+PointMatches match_positions(const Grid& grid, const std::vector<double>& lat,
+                             const std::vector<double>& lon) {
+  PointMatches matches{std::vector<std::optional<PointCell>>(lat.size()), lat, lon};
+  const std::vector<LocatedCell> native_cells =
+      has_geometry(grid) ? locate_positions(grid, lat, lon) : std::vector<LocatedCell>();
+  for (std::size_t point = 0; point < lat.size(); ++point) {
+    std::optional<PointCell>& cell = matches.cells[point];
+    if (!has_geometry(grid) && (cell = find_nearest_cell(grid, lat[point], lon[point]))) {
+      matches.lat[point] = grid.lat->values[cell->lat_index];
+      matches.lon[point] = grid.lon->values[cell->lon_index];
+    } else if (has_geometry(grid) && native_cells[point].cell.is_found) {
+      cell = PointCell{0, native_cells[point].cell.row, native_cells[point].cell.column};
+      matches.lat[point] = native_cells[point].lat;
+      matches.lon[point] = native_cells[point].lon;
+    }
+  }
+  return matches;
+}
+
 /// Returns an error if no position has a cell.
-Result<std::vector<std::optional<PointCell>>> find_nearest_cells(const Grid& grid,
-                                                                 std::string_view filter_name,
-                                                                 const std::vector<double>& lat,
-                                                                 const std::vector<double>& lon) {
-  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(grid, filter_name));
+Result<PointMatches> find_nearest_cells(const Grid& grid, std::string_view filter_name,
+                                        const std::vector<double>& lat,
+                                        const std::vector<double>& lon) {
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_cells(grid, filter_name));
   if (lat.size() != lon.size() || lat.empty() || lat.size() > kMaxPointCount) {
     return make_error(ErrorCode::invalid_argument,
                       "filter '{}': 'lat' has {} elements and 'lon' has {}; expected the same "
                       "number, from 1 to {}",
                       filter_name, lat.size(), lon.size(), kMaxPointCount);
   }
-  std::vector<std::optional<PointCell>> cells(lat.size());
-  for (std::size_t point = 0; point < cells.size(); ++point) {
-    NEARCUT_ASSIGN_OR_RETURN(cells[point], find_nearest_cell(grid, lat[point], lon[point]));
+  for (std::size_t point = 0; point < lat.size(); ++point) {
+    NEARCUT_RETURN_IF_ERROR(check_position(lat[point], lon[point]));
   }
-  if (std::ranges::none_of(cells, [](const auto& cell) { return cell.has_value(); })) {
+  PointMatches matches = match_positions(grid, lat, lon);
+  if (std::ranges::none_of(matches.cells, [](const auto& cell) { return cell.has_value(); })) {
+    NEARCUT_ASSIGN_OR_RETURN(const Grid extent,
+                             has_geometry(grid) ? make_enclosing_grid(grid, {}) : grid);
     return make_error(ErrorCode::invalid_argument,
                       "empty selection: no position of filter '{}' lies in a cell; the first is "
                       "lat={}, lon={}, and the cells cover lat {} to {}, lon {} to {}",
-                      filter_name, lat[0], lon[0], grid.lat->lower_bounds.front(),
-                      grid.lat->upper_bounds.back(), grid.lon->lower_bounds.front(),
-                      grid.lon->upper_bounds.back());
+                      filter_name, lat[0], lon[0], extent.lat->lower_bounds.front(),
+                      extent.lat->upper_bounds.back(), extent.lon->lower_bounds.front(),
+                      extent.lon->upper_bounds.back());
   }
-  return cells;
+  return matches;
 }
 
-/// Returns the coordinates of `cells` along `axis`. A point without a cell keeps its own.
-AuxiliaryCoordinate make_point_coordinate(const Axis& axis, std::int32_t PointCell::* index,
-                                          std::span<const std::optional<PointCell>> cells,
-                                          std::vector<double> values) {
-  for (std::size_t point = 0; point < cells.size(); ++point) {
-    values[point] = cells[point] ? axis.values[(*cells[point]).*index] : values[point];
+/// Returns the axes of latitude and longitude that describe the centres of the cells of `grid`. On
+/// a native grid they have one cell, at the first of `matches`.
+std::array<std::shared_ptr<const Axis>, 2> get_position_axes(const Grid& grid,
+                                                             const PointMatches& matches) {
+  if (!has_geometry(grid)) {
+    return {grid.lat, grid.lon};
   }
-  return {axis.name, std::move(values), axis.attributes};
+  const auto make_cell = [](double value) {
+    return Axis{.values = {value}, .lower_bounds = {value}, .upper_bounds = {value}};
+  };
+  return {std::make_shared<Axis>(make_latitude_axis(make_cell(matches.lat.front()))),
+          std::make_shared<Axis>(make_longitude_axis(make_cell(matches.lon.front())))};
 }
 
-Axis make_point_axis(const Grid& grid, std::span<const std::optional<PointCell>> cells,
-                     const std::vector<double>& lat, const std::vector<double>& lon) {
+Axis make_point_axis(const Grid& grid, const PointMatches& matches) {
+  const auto [lat, lon] = get_position_axes(grid, matches);
   Axis axis{.name = "point",
-            .values = std::vector<double>(cells.size()),
+            .values = std::vector<double>(matches.cells.size()),
             .attributes = {{"long_name", "index of the position in the query"}},
-            .auxiliary_coordinates = {
-                make_point_coordinate(*grid.lat, &PointCell::lat_index, cells, lat),
-                make_point_coordinate(*grid.lon, &PointCell::lon_index, cells, lon)}};
+            .auxiliary_coordinates = {{lat->name, matches.lat, lat->attributes},
+                                      {lon->name, matches.lon, lon->attributes}}};
   std::iota(axis.values.begin(), axis.values.end(), 0);
   return axis;
 }
 
-/// Replaces `axis` by a scalar coordinate.
-AxisMapping select_single_cell(std::shared_ptr<const Axis>& axis, std::int64_t index) {
+/// Replaces `axis` by a scalar coordinate, which is from `position_axis` if that differs from it.
+AxisMapping select_single_cell(std::shared_ptr<const Axis>& axis, std::int64_t index,
+                               const std::shared_ptr<const Axis>& position_axis) {
   AxisMapping mapping(*axis);
   mapping.append_target(std::array{Tap{index}});
-  Axis scalar_axis = gather_axis(*axis, std::array{index});
+  Axis scalar_axis = position_axis == axis ? gather_axis(*axis, std::array{index}) : *position_axis;
   scalar_axis.is_dimension = scalar_axis.is_periodic = false;
   axis = std::make_shared<Axis>(std::move(scalar_axis));
   return mapping;
@@ -105,10 +137,11 @@ struct Positions {
 FilterPlanResult create_point_plan(const Positions& position, const FilterArguments& arguments) {
   position.write_normal_form(arguments.normal_form);
   Schema schema = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(const auto cells,
+  NEARCUT_ASSIGN_OR_RETURN(const PointMatches matches,
                            find_nearest_cells(schema.grid, "point", position.lat, position.lon));
-  HorizontalMapping mapping{select_single_cell(schema.grid.lat, cells[0]->lat_index),
-                            select_single_cell(schema.grid.lon, cells[0]->lon_index)};
+  const auto [lat, lon] = get_position_axes(schema.grid, matches);
+  HorizontalMapping mapping{select_single_cell(schema.grid.lat, matches.cells[0]->lat_index, lat),
+                            select_single_cell(schema.grid.lon, matches.cells[0]->lon_index, lon)};
   return create_gather_plan(std::move(schema), {.horizontal = std::move(mapping)});
 }
 
@@ -116,9 +149,10 @@ FilterPlanResult create_points_plan(const Positions& positions, const FilterArgu
   positions.write_normal_form(arguments.normal_form);
   const auto& [lat, lon] = positions;
   const Grid& grid = arguments.input_schema.grid;
-  NEARCUT_ASSIGN_OR_RETURN(const auto cells, find_nearest_cells(grid, "points", lat, lon));
-  return create_point_sampler_plan(arguments.input_schema, make_point_axis(grid, cells, lat, lon),
-                                   cells, /*is_track=*/false);
+  NEARCUT_ASSIGN_OR_RETURN(const PointMatches matches,
+                           find_nearest_cells(grid, "points", lat, lon));
+  return create_point_sampler_plan(arguments.input_schema, make_point_axis(grid, matches),
+                                   matches.cells, /*is_track=*/false);
 }
 
 /// Prefers a step whose bounds hold `time_value`, then the nearer step, then the later one.
@@ -195,7 +229,8 @@ FilterPlanResult create_track_plan(const TrackParameters& track, const FilterArg
   }
   NEARCUT_RETURN_IF_ERROR(parameters.check_members());
   NEARCUT_RETURN_IF_ERROR(check_time_axis(grid, "filter 'track'"));
-  NEARCUT_ASSIGN_OR_RETURN(auto cells, find_nearest_cells(grid, "track", lat, lon));
+  NEARCUT_ASSIGN_OR_RETURN(PointMatches matches, find_nearest_cells(grid, "track", lat, lon));
+  std::vector<std::optional<PointCell>>& cells = matches.cells;
   NEARCUT_RETURN_IF_ERROR(match_times(arguments, time_values, track.tolerance_hours, cells));
   track.positions.write_normal_form(arguments.normal_form);
   arguments.normal_form.add_list("time", time_values);
@@ -204,10 +239,17 @@ FilterPlanResult create_track_plan(const TrackParameters& track, const FilterArg
   std::ranges::transform(cells, steps.begin(),
                          [](const auto& cell) { return cell ? cell->time_index : -1; });
   arguments.selection_form.add_list("steps", steps);
-  Axis axis = make_point_axis(grid, cells, lat, lon);
-  axis.auxiliary_coordinates.insert(
-      axis.auxiliary_coordinates.begin(),
-      make_point_coordinate(*grid.time, &PointCell::time_index, cells, time_values));
+  AuxiliaryCoordinate times{grid.time->name, time_values, grid.time->attributes};
+  for (std::size_t point = 0; point < cells.size(); ++point) {
+    if (const std::optional<PointCell>& cell = cells[point]) {
+      times.values[point] = grid.time->values[cell->time_index];
+    } else {
+      matches.lat[point] = lat[point];
+      matches.lon[point] = lon[point];
+    }
+  }
+  Axis axis = make_point_axis(grid, matches);
+  axis.auxiliary_coordinates.insert(axis.auxiliary_coordinates.begin(), std::move(times));
   return create_point_sampler_plan(arguments.input_schema, std::move(axis), std::move(cells),
                                    /*is_track=*/true);
 }

@@ -8,6 +8,7 @@
 // The cells of a ring are ranges of the row-major cell index, with one unused index after each row
 // so that no range joins two rows.
 #include "filters/common/axis_mapping.h"
+#include "filters/select/polygon_native.h"
 
 namespace nearcut {
 namespace {
@@ -163,6 +164,16 @@ std::vector<IndexRange> list_contiguous_ranges(const Axis& axis) {
   return ranges;
 }
 
+std::vector<RowSpan> list_spans(const std::vector<RowRanges>& rows) {
+  std::vector<RowSpan> spans;
+  for (std::int32_t row = 0; row < std::ssize(rows); ++row) {
+    for (const auto [begin, end] : rows[row]) {
+      spans.push_back({row, static_cast<std::int32_t>(begin), static_cast<std::int32_t>(end)});
+    }
+  }
+  return spans;
+}
+
 }  // namespace
 
 RowRanges unite_ranges(std::vector<IndexRange> ranges) {
@@ -180,6 +191,9 @@ RowRanges unite_ranges(std::vector<IndexRange> ranges) {
 
 Result<std::vector<RowRanges>> rasterize_polygons(std::span<const Polygon> polygons,
                                                   const Grid& grid) {
+  if (has_geometry(grid)) {
+    return select_polygon_cells(polygons, grid);
+  }
   NEARCUT_ASSIGN_OR_RETURN(const auto spans, Rasterizer(grid).find_spans(polygons));
   std::vector<RowRanges> rows(grid.lat->size());
   for (const auto [row, begin, end] : spans) {
@@ -192,7 +206,9 @@ Status rasterize_regions(std::span<const std::vector<Polygon>> regions, const Gr
                          const std::function<Status(std::span<const RowSpan>)>& visitor) {
   Rasterizer rasterizer(grid);
   for (const std::vector<Polygon>& polygons : regions) {
-    NEARCUT_ASSIGN_OR_RETURN(const auto spans, rasterizer.find_spans(polygons));
+    NEARCUT_ASSIGN_OR_RETURN(
+        const auto spans, has_geometry(grid) ? select_polygon_cells(polygons, grid).map(list_spans)
+                                             : rasterizer.find_spans(polygons));
     NEARCUT_RETURN_IF_ERROR(visitor(spans));
   }
   return {};
@@ -200,6 +216,9 @@ Status rasterize_regions(std::span<const std::vector<Polygon>> regions, const Gr
 
 std::vector<RowRanges> find_overlapping_cells(std::span<const RowRanges> rows, const Grid& source,
                                               const Grid& target) {
+  if (has_geometry(source)) {
+    return find_native_overlaps(rows, source, target);
+  }
   const std::vector<IndexRange> contiguous_ranges = list_contiguous_ranges(*source.lon);
   const double nearest_turn =
       std::round((target.lon->values.front() - source.lon->values.front()) / kFullCircle);

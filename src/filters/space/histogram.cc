@@ -101,7 +101,7 @@ class HistogramFilter final : public Filter {
     for (std::size_t index = 0; index < settings_.variable_indices.size(); ++index) {
       for (std::int64_t lat_index = input.lat.begin; lat_index < input.lat.end; ++lat_index) {
         count_row(get_buffer_row(input, settings_.variable_indices[index], lat_index), lat_index,
-                  input.lon, settings_.bins[index],
+                  input, settings_.bins[index],
                   get_totals(settings_.is_per_step ? input.time_index : 0, index));
       }
     }
@@ -131,14 +131,15 @@ class HistogramFilter final : public Filter {
     return &totals_[settings_.get_total_offset(time_index - region_.time.begin, variable)];
   }
 
-  void count_row(const Column& column, std::int64_t lat_index, IndexRange lon, const BinIndex& bins,
-                 double* __restrict totals) const {
+  void count_row(const Column& column, std::int64_t lat_index, const Buffer& input,
+                 const BinIndex& bins, double* __restrict totals) const {
+    const IndexRange lon = input.lon;
     const auto selection = row_selection_.first(get_row_word_count(lon.size()));
     unpack_column(column, row_values_.first(get_row_stride(lon.size())));
     select_stored_range({.values = row_values_.data(), .validity = column.validity},
                         bins.get_range(), {}, selection);
     const double row_weight = settings_.weights.lat[lat_index];
-    const double* factors = settings_.weights.get_row_factors(lon);
+    const double* factors = settings_.weights.get_row_factors(input, lat_index);
     for (std::size_t word = 0; word < selection.size(); ++word) {
       visit_set_bits(selection[word], [&](std::size_t bit) {
         const std::size_t x = word * kCellsPerValidityWord + bit;
@@ -299,7 +300,7 @@ FilterPlanResult create_histogram_plan(const HistogramParameters& parameters,
   const auto& [edges, uses_area, is_per_step, names] = parameters;
   const Schema& input = arguments.input_schema;
   if (uses_area) {
-    NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(input.grid, "histogram"));
+    NEARCUT_RETURN_IF_ERROR(check_horizontal_cells(input.grid, "histogram"));
   }
   Schema schema = input;
   NEARCUT_ASSIGN_OR_RETURN(const auto indices, bind_histogram(parameters, schema));
@@ -323,17 +324,18 @@ FilterPlanResult create_histogram_plan(const HistogramParameters& parameters,
   }
   return std::make_unique<HistogramPlan>(
       input.grid, std::move(schema),
-      HistogramSettings{std::move(bins), indices, {input.grid, uses_area}, is_per_step});
+      HistogramSettings{std::move(bins), indices, {input, uses_area}, is_per_step});
 }
 
 LogicalFilter parse_histogram(JsonObjectReader& reader) {
   const HistogramParameters parameters{
       read_edges(reader), reader.get_choice("weights", {"equal", "area"}) == "area",
       reader.get_optional<bool>("per_time_step").value_or(false), read_variable_names(reader)};
-  return make_logical_filter(
-      {.traits = {.combines_cells = true, .integrates_area = parameters.uses_area},
-       .referenced_names = parameters.variable_names},
-      parameters, create_histogram_plan, bind_histogram);
+  return make_logical_filter({.traits = {.combines_cells = true,
+                                         .weights_by_area = parameters.uses_area,
+                                         .integrates_area = parameters.uses_area},
+                              .referenced_names = parameters.variable_names},
+                             parameters, create_histogram_plan, bind_histogram);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "filters/common/axis_mapping.h"
 #include "filters/common/column_kernels.h"
 #include "filters/common/output_buffer.h"
+#include "filters/geometry/cell_shapes.h"
 #include "filters/registry.h"
 #include "filters/regrid/coverage.h"
 #include "filters/space/area_weights.h"
@@ -94,7 +95,7 @@ class ReduceSpaceFilter final : public Filter {
 
   const double* compute_row_factors(const Buffer& input, std::size_t accumulator_index,
                                     std::int64_t lat_index) {
-    const double* widths = reduction_.weights.get_row_factors(input.lon);
+    const double* widths = reduction_.weights.get_row_factors(input, lat_index);
     if (accumulator_index < reduction_.variable_count) {
       return widths;
     }
@@ -218,7 +219,14 @@ FilterPlanResult create_reduce_space_plan(const SpaceParameters& parameters,
                                           const FilterArguments& arguments) {
   const auto& [statistics, axes, uses_area] = parameters;
   const Schema& input = arguments.input_schema;
-  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(input.grid, "reduce_space"));
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_cells(input.grid, "reduce_space"));
+  if (has_geometry(input.grid) && !(axes.lat && axes.lon)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'reduce_space' cannot reduce only '{}', because the rows and columns "
+                      "of a projected, rotated or curvilinear grid do not follow latitude and "
+                      "longitude; apply 'regrid' before it",
+                      axes.lat ? "lat" : "lon");
+  }
   if (const std::int64_t cell_count = input.grid.lat->size() * input.grid.lon->size();
       axes.lat && axes.lon && cell_count > INT32_MAX) {
     return make_error(ErrorCode::invalid_argument,
@@ -227,8 +235,11 @@ FilterPlanResult create_reduce_space_plan(const SpaceParameters& parameters,
   }
 
   Schema schema = input;
+  NEARCUT_ASSIGN_OR_RETURN(const Grid extent, has_geometry(input.grid)
+                                                  ? make_enclosing_grid(input.grid, arguments.box)
+                                                  : input.grid);
   if (axes.lat) {
-    schema.grid.lat = std::make_shared<Axis>(make_reduced_axis(*input.grid.lat));
+    schema.grid.lat = std::make_shared<Axis>(make_reduced_axis(*extent.lat));
     schema.lat_boundaries = {Boundary::none};
     // No later filter has a halo, so no region extends past the ends of this axis.
     Axis lon = *input.grid.lon;
@@ -236,17 +247,18 @@ FilterPlanResult create_reduce_space_plan(const SpaceParameters& parameters,
     schema.grid.lon = std::make_shared<Axis>(std::move(lon));
   }
   if (axes.lon) {
-    schema.grid.lon = std::make_shared<Axis>(make_reduced_axis(*input.grid.lon));
+    schema.grid.lon = std::make_shared<Axis>(make_reduced_axis(*extent.lon));
     schema.lon_boundaries = {Boundary::none};
   }
   NEARCUT_RETURN_IF_ERROR(bind_reduce_space(parameters, schema));
-  SpaceReduction reduction{axes, 0, list_moments(statistics), {input.grid, uses_area}};
+  SpaceReduction reduction{axes, 0, list_moments(statistics), {input, uses_area}};
   reduction.in_box_rows = get_in_box_coordinate(*input.grid.lat);
   reduction.in_box_columns = get_in_box_coordinate(*input.grid.lon);
   for (const StreamVariable& variable : input.variables) {
     if (variable.role == ColumnRole::value) {
       ++reduction.variable_count;
-      if (const auto column = find_coverage_column(input, variable)) {
+      if (const auto column = find_coverage_column(input, variable);
+          column && column != reduction.weights.area_column) {
         reduction.coverage_columns.push_back(*column);
       }
     }
@@ -287,6 +299,7 @@ LogicalFilter parse_reduce_space(JsonObjectReader& reader) {
       {.traits = {.averages_values =
                       std::ranges::any_of(parameters.statistics, &Statistic::is_average),
                   .combines_cells = true,
+                  .weights_by_area = parameters.uses_area,
                   .integrates_area = is_integral,
                   .integrates_covered_rows = is_integral && parameters.axes.lat,
                   .integrates_covered_columns = is_integral && parameters.axes.lon}},

@@ -182,6 +182,14 @@ Region find_enclosing_rectangle(const CellRanges& cells) {
   return rectangle.value_or(Region());
 }
 
+Result<Selection> select_rectangle(const Grid& grid, const Region& rectangle) {
+  const auto get_bounds = [](const Axis& axis, IndexRange range) {
+    return std::array{axis.values[range.begin], axis.values[range.end - 1]};
+  };
+  return select_box(grid, {.result_axes = {{AxisKind::y, get_bounds(*grid.lat, rectangle.lat)},
+                                           {AxisKind::x, get_bounds(*grid.lon, rectangle.lon)}}});
+}
+
 GeographicExtent find_centre_extent(const Grid& grid) {
   std::vector<GeographicExtent> extents;
   visit_tiles(grid, [&](const TileWindow& window) {

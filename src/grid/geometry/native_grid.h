@@ -91,6 +91,9 @@ enum class Containment : std::uint8_t { outside, partial, inside };
 /// Returns the smallest rectangle that contains `cells`. Its `time` is empty.
 [[nodiscard]] Region find_enclosing_rectangle(const CellRanges& cells);
 
+/// Selects the rows and columns of `rectangle`, with all steps and levels.
+[[nodiscard]] Result<Selection> select_rectangle(const Grid& grid, const Region& rectangle);
+
 /// Returns an extent that contains the centres of all cells, to the precision of a tile.
 [[nodiscard]] GeographicExtent find_centre_extent(const Grid& grid);
 
