@@ -133,7 +133,7 @@ def read_descriptors() -> list[FilterDescriptor]:
 
 def format_python_argument(parameter: Parameter) -> str:
     annotation = parameter.python.get("type", PARAMETER_TYPES[parameter.type].python_type)
-    if parameter.choices:
+    if parameter.choices and "type" not in parameter.python:
         annotation = f"Literal{json.dumps(parameter.choices)}"
     if parameter.get_position() == "variadic":
         return f"*{parameter.name}: {annotation}"

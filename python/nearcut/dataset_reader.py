@@ -8,7 +8,13 @@ from typing import Any, TypeVar
 import numpy as np
 
 from nearcut.client import RESULT_AXES, Client, Dataset
-from nearcut.description import BOUNDS_DIMENSION, ResultDescription, ResultVariable
+from nearcut.description import (
+    BOUNDS_DIMENSION,
+    LABELS_ATTRIBUTE,
+    ResultDescription,
+    ResultVariable,
+    select_labels,
+)
 from nearcut.errors import JsonObject, NearcutError, NotFoundError, ResourceExhaustedError
 from nearcut.query import Query
 from nearcut.reconnect import RECONNECT_TIMEOUT_SECONDS
@@ -68,6 +74,8 @@ class DatasetReader:
         axis = self.metadata["axes"][coordinate.dimensions[0]]
         if BOUNDS_DIMENSION in coordinate.dimensions:
             return np.column_stack([axis["lower_bounds"], axis["upper_bounds"]])
+        if coordinate.dtype.kind == "U":
+            return select_labels(axis["attributes"][LABELS_ATTRIBUTE], axis["values"])
         # `coordinate` describes only the first cell, which float32 may hold unlike the others.
         auxiliary_values = axis.get("auxiliary_coordinates", {}).get(coordinate.name)
         values = np.array(auxiliary_values or axis["values"], np.float64)

@@ -4,10 +4,11 @@ import json
 import math
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, TypeVar
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from nearcut.errors import JsonObject
 
@@ -16,6 +17,8 @@ T = TypeVar("T")
 DOCUMENT_SIZE = struct.Struct("<I")
 BOUNDS_DIMENSION = "bnds"
 GRID_MAPPING_PREFIX = "grid_mapping_of_source_"
+# A JSON array of texts, into which the values of the coordinate `region` are indices.
+LABELS_ATTRIBUTE = "region_labels"
 # CF requires these attributes to have the type of their variable.
 VARIABLE_TYPED_ATTRIBUTES = frozenset(
     ("flag_masks", "flag_values", "missing_value", "valid_max", "valid_min", "valid_range")
@@ -64,7 +67,11 @@ class ResultDescription:
             variable = parse_variable(item, is_data=False)
             shape = [sizes[name] for name in variable.dimensions]
             own_values, values = values[: math.prod(shape)], values[math.prod(shape) :]
-            self.coordinates[variable] = own_values.astype(variable.dtype).reshape(shape)
+            own_values = own_values.astype(variable.dtype).reshape(shape)
+            if LABELS_ATTRIBUTE in variable.attributes and variable.dimensions:
+                own_values = select_labels(variable.attributes.pop(LABELS_ATTRIBUTE), own_values)
+                variable = replace(variable, dtype=own_values.dtype)
+            self.coordinates[variable] = own_values
         self._extract_grid_mapping()
 
     def _extract_grid_mapping(self) -> None:
@@ -89,6 +96,11 @@ class ResultDescription:
         return tuple(
             value for value, axis in zip(values, self.axes, strict=True) if axis.is_dimension
         )
+
+
+def select_labels(labels_text: str, indices: ArrayLike) -> np.ndarray:
+    labels = json.loads(labels_text)
+    return np.array([labels[index] for index in np.asarray(indices, int)], str)
 
 
 def parse_variable(item: JsonObject, is_data: bool) -> ResultVariable:

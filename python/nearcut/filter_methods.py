@@ -76,7 +76,7 @@ class FilterMethods(abc.ABC):
     def reduce_time(
         self,
         *statistics: str | Sequence[str],
-        resample: Literal["day", "month", "season", "year"] | None = None,
+        resample: str | None = None,
         group_by: Literal["calendar_day", "month", "season", "none"] | None = None,
         weights: Literal["equal", "duration"] | None = None,
         min_count: int | None = None,
@@ -85,9 +85,10 @@ class FilterMethods(abc.ABC):
     ) -> Self:
         """Replaces each variable by `<variable>_<statistic>`, computed over time.
 
-        statistics: `count`, `sum`, `mean`, `min`, `max`, `var`, `std`, `trend`, `median`, or
-            percentiles such as `p90`. Default: `["mean"]`.
-        resample: One step per period.
+        statistics: `count`, `sum`, `mean`, `min`, `max`, `var`, `std`, `trend`, `trend_error`,
+            `time_of_min`, `time_of_max`, `median`, or percentiles such as `p90`. Default:
+            `["mean"]`.
+        resample: One step per period; any other number of days is valid too.
         group_by: Instead of `resample`: the groups of a climatology. Default: `none`.
         weights: The weights of the time steps. Default: `equal`.
         min_count: The least number of valid values. Default: 1.
@@ -120,8 +121,8 @@ class FilterMethods(abc.ABC):
         weights: A cell's area, or 1 per cell. Default: `area`.
         """
         parameters: dict[str, Any] = {
-            "statistics": flatten_names(statistics),
             "axes": axes,
+            "statistics": flatten_names(statistics),
             "weights": weights,
         }
         return self.filter("reduce_space", **parameters, **options)
@@ -133,6 +134,70 @@ class FilterMethods(abc.ABC):
     def meridional_mean(self, **options: Unpack[Placement]) -> Self:
         """Computes `<variable>_mean` over latitude, weighted by area."""
         return self.reduce_space(axes="lat", **options)
+
+    def reduce_regions(
+        self,
+        geometry: Any,
+        *statistics: str | Sequence[str],
+        label: str | None = None,
+        weights: Literal["area", "equal"] | None = None,
+        long_edges: Literal["wrap", "straight"] | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Replaces each variable by `<variable>_<statistic>` of each feature, along `region`.
+
+        geometry: A GeoJSON collection of at most 20,000 features, each of which is a region.
+        statistics: `count`, `sum`, `mean`, `min`, `max`, `var`, `std` or `area`. Default:
+            `["mean"]`.
+        label: The property whose values name the regions. Default: numbers from 0.
+        weights: A cell's area, or 1 per cell. Default: `area`.
+        long_edges: Whether an edge of more than 180 degrees takes the short way or the long one.
+        """
+        parameters: dict[str, Any] = {
+            "geometry": load_geometry(geometry),
+            "label": label,
+            "statistics": flatten_names(statistics),
+            "weights": weights,
+            "long_edges": long_edges,
+        }
+        return self.filter("reduce_regions", **parameters, **options)
+
+    def reduce_levels(
+        self,
+        *statistics: str | Sequence[str],
+        range: ArrayLike | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Replaces each variable by `<variable>_<statistic>`, weighted by the layers' thickness.
+
+        statistics: `integral`, `mean`, `min`, `max`, `count` or `thickness`. Default: `["mean"]`.
+        range: Two levels between which the statistics are taken; they may cut layers. Default: the
+            selected layers, whole.
+        """
+        parameters: dict[str, Any] = {"statistics": flatten_names(statistics), "range": range}
+        return self.filter("reduce_levels", **parameters, **options)
+
+    def find_level(
+        self,
+        variable: str | None = None,
+        *,
+        threshold: float,
+        reference_level: float | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Computes `<variable>_level`: the first level at which a threshold is reached.
+
+        variable: The variable that is searched. Default: the only floating-point output.
+        threshold: A value of the variable, or with `reference_level` a difference.
+        reference_level: The level from whose value the difference is taken, and at which the search
+            begins.
+        """
+        parameters: dict[str, Any] = {
+            "variable": variable,
+            "threshold": threshold,
+            "reference_level": reference_level,
+        }
+        return self.filter("find_level", **parameters, **options)
 
     def anomaly(
         self,
@@ -173,22 +238,44 @@ class FilterMethods(abc.ABC):
         parameters: dict[str, Any] = {"window": window, "center": center, "min_count": min_count}
         return self.filter("rolling_mean", **parameters, **options)
 
+    def rolling_sum(
+        self,
+        window: int,
+        *,
+        center: bool | None = None,
+        min_count: int | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Adds `window` time steps around each step, or up to it with `center=False`.
+
+        window: The number of time steps, at most that of the box.
+        center: With `false`, a window ends at its step. A centred window of even length has one
+            more step before its own than after it, as in xarray. Default: `true`.
+        min_count: The least number of valid values in a window. Default: `window`.
+        """
+        parameters: dict[str, Any] = {"window": window, "center": center, "min_count": min_count}
+        return self.filter("rolling_sum", **parameters, **options)
+
     def marine_heatwave(
         self,
         variable: str | None = None,
         *,
+        outputs: str | Sequence[str] | None = None,
         percentile: float | None = None,
         window_days: int | None = None,
         smoothing_days: int | None = None,
         min_duration_days: int | None = None,
         max_gap_days: int | None = None,
         max_missing_days: int | None = None,
+        threshold: str | None = None,
+        climatology: str | None = None,
         baseline: Bounds | None = None,
         **options: Unpack[Placement],
     ) -> Self:
         """Computes `<variable>_heatwave`: 1 on the days of a marine heatwave, 0 on others.
 
         variable: The temperature. Default: the only floating-point output.
+        outputs: `flag`, `intensity`, `category`, `threshold` or `climatology`. Default: `["flag"]`.
         percentile: From 0 to 100. Default: 90.
         window_days: The calendar days whose values are pooled for a percentile; odd. Default: 11.
         smoothing_days: The calendar days over which percentiles are averaged; odd. Default: 31.
@@ -196,16 +283,22 @@ class FilterMethods(abc.ABC):
         max_gap_days: The longest gap that joins two heatwaves. Default: 2.
         max_missing_days: The most consecutive missing days, as under cloud, that do not end a run.
             Default: 20.
+        threshold: Instead of `baseline`, `percentile` and their windows: a variable that holds the
+            thresholds.
+        climatology: With `threshold`: a variable that holds the climatology.
         baseline: The period of the climatology. Default: the box.
         """
         parameters: dict[str, Any] = {
             "variable": variable,
+            "outputs": outputs,
             "percentile": percentile,
             "window_days": window_days,
             "smoothing_days": smoothing_days,
             "min_duration_days": min_duration_days,
             "max_gap_days": max_gap_days,
             "max_missing_days": max_missing_days,
+            "threshold": threshold,
+            "climatology": climatology,
             "baseline": convert_baseline(baseline),
         }
         return self.filter("marine_heatwave", **parameters, **options)
@@ -266,13 +359,13 @@ class FilterMethods(abc.ABC):
     def gradient(
         self,
         *variables: str | Sequence[str],
-        outputs: Literal["gradient", "input", "both"] | None = None,
+        outputs: Literal["gradient", "components", "input", "both"] | None = None,
         **options: Unpack[Placement],
     ) -> Self:
-        """Computes `<variable>_gradient`: the horizontal gradient's magnitude per kilometre.
+        """Computes `<variable>_gradient`: the horizontal gradient per kilometre, or its components.
 
         variables: The variables to differentiate.
-        outputs: What the result holds; later filters always see both. Default: `gradient`.
+        outputs: What the result holds; later filters always see the input too. Default: `gradient`.
         """
         parameters: dict[str, Any] = {"variables": flatten_names(variables), "outputs": outputs}
         return self.filter("gradient", **parameters, **options)
@@ -423,7 +516,8 @@ class FilterMethods(abc.ABC):
         other: str,
         *,
         variable: str | None = None,
-        resample: Literal["day", "month", "season", "year"] | None = None,
+        lags: ArrayLike | None = None,
+        resample: str | None = None,
         group_by: Literal["calendar_day", "month", "season", "none"] | None = None,
         weights: Literal["equal", "duration"] | None = None,
         min_count: int | None = None,
@@ -435,7 +529,9 @@ class FilterMethods(abc.ABC):
         other: A variable of this dataset, or `DATASET:VARIABLE`.
         variable: The variable that is compared with `other`. Default: the only other floating-point
             output.
-        resample: One step per period.
+        lags: At most 4096 lags in time steps. With lag k, `variable` at t + k is paired with
+            `other` at t.
+        resample: One step per period; any other number of days is valid too.
         group_by: Instead of `resample`: the groups of a climatology. Default: `none`.
         weights: The weights of the time steps. Default: `equal`.
         min_count: The least number of valid values. Default: 1.
@@ -445,6 +541,7 @@ class FilterMethods(abc.ABC):
         parameters: dict[str, Any] = {
             "other": other,
             "variable": variable,
+            "lags": lags,
             "resample": resample,
             "group_by": group_by,
             "weights": weights,
@@ -452,3 +549,42 @@ class FilterMethods(abc.ABC):
             "min_valid_fraction": min_valid_fraction,
         }
         return self.filter("correlation", **parameters, **options)
+
+    def regression(
+        self,
+        other: str,
+        *,
+        variable: str | None = None,
+        lags: ArrayLike | None = None,
+        resample: str | None = None,
+        group_by: Literal["calendar_day", "month", "season", "none"] | None = None,
+        weights: Literal["equal", "duration"] | None = None,
+        min_count: int | None = None,
+        min_valid_fraction: float | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Fits a line over time: `<variable>_slope`, `_intercept`, `_slope_error` and `_count`.
+
+        other: A variable of this dataset, or `DATASET:VARIABLE`.
+        variable: The variable that is compared with `other`. Default: the only other floating-point
+            output.
+        lags: At most 4096 lags in time steps. With lag k, `variable` at t + k is paired with
+            `other` at t.
+        resample: One step per period; any other number of days is valid too.
+        group_by: Instead of `resample`: the groups of a climatology. Default: `none`.
+        weights: The weights of the time steps. Default: `equal`.
+        min_count: The least number of valid values. Default: 1.
+        min_valid_fraction: The least weight of the valid values, as a fraction of that of the
+            group's time steps in the box, absent ones included. The tolerance is 1e-9. Default: 0.
+        """
+        parameters: dict[str, Any] = {
+            "other": other,
+            "variable": variable,
+            "lags": lags,
+            "resample": resample,
+            "group_by": group_by,
+            "weights": weights,
+            "min_count": min_count,
+            "min_valid_fraction": min_valid_fraction,
+        }
+        return self.filter("regression", **parameters, **options)

@@ -97,30 +97,37 @@ void expect_equal_targets(const std::string& filters, std::int64_t step_count = 
 }
 
 TEST(SimdTargetsTest, FiltersGiveEqualBits) {
-  for (const char* filters : {
-           R"({"name": "decode"})",
-           R"({"name": "gradient"})",
-           R"({"name": "convert_units", "from": "K", "units": "degC"})",
-           R"({"name": "regrid", "resolution": 0.9})",
-           R"({"name": "regrid", "resolution": 2, "min_valid_fraction": 0})",
-           R"({"name": "regrid", "resolution": 3})",
-           R"({"name": "regrid", "resolution": 5, "min_valid_fraction": 0.1})",
-           R"({"name": "regrid", "resolution": 7.2, "min_valid_fraction": 0.1})",
-           R"({"name": "regrid", "resolution": 20, "min_valid_fraction": 0})",
-           R"({"name": "regrid", "resolution": 1.5, "method": "bilinear"})",
-           R"({"name": "reduce_time"})",
-           R"({"name": "reduce_time", "statistics": ["min", "max", "count"]})",
-           R"({"name": "reduce_time", "statistics": ["mean", "sum", "min", "max", "var", "std"]})",
-           R"({"name": "reduce_time", "statistics": ["trend", "var"], "weights": "duration"})",
-           R"({"name": "reduce_time", "statistics": ["median", "p90"]})",
-           R"({"name": "rolling_mean", "window": 3, "min_count": 1})",
-           R"({"name": "anomaly", "group_by": "none"})",
-           R"({"name": "reduce_space", "statistics": ["mean", "std", "min", "max", "area"]})",
-           R"({"name": "reduce_space", "statistics": ["sum", "var", "min"], "axes": "lat"})",
-           R"({"name": "reduce_space", "statistics": ["sum", "var", "max"], "axes": "lon"})",
-           R"({"name": "histogram", "bins": 33, "range": [-5, 50], "weights": "area"})",
-           R"({"name": "correlation", "variable": "a", "other": "b"})",
-       }) {
+  for (
+      const char* filters : {
+          R"({"name": "decode"})",
+          R"({"name": "gradient"})",
+          R"({"name": "convert_units", "from": "K", "units": "degC"})",
+          R"({"name": "regrid", "resolution": 0.9})",
+          R"({"name": "regrid", "resolution": 2, "min_valid_fraction": 0})",
+          R"({"name": "regrid", "resolution": 3})",
+          R"({"name": "regrid", "resolution": 5, "min_valid_fraction": 0.1})",
+          R"({"name": "regrid", "resolution": 7.2, "min_valid_fraction": 0.1})",
+          R"({"name": "regrid", "resolution": 20, "min_valid_fraction": 0})",
+          R"({"name": "regrid", "resolution": 1.5, "method": "bilinear"})",
+          R"({"name": "reduce_time"})",
+          R"({"name": "reduce_time", "statistics": ["min", "max", "count"]})",
+          R"({"name": "reduce_time", "statistics": ["mean", "sum", "min", "max", "var", "std"]})",
+          R"({"name": "reduce_time", "statistics": ["trend", "var"], "weights": "duration"})",
+          R"({"name": "reduce_time", "statistics": ["median", "p90"]})",
+          R"({"name": "rolling_mean", "window": 3, "min_count": 1})",
+          R"({"name": "anomaly", "group_by": "none"})",
+          R"({"name": "reduce_space", "statistics": ["mean", "std", "min", "max", "area"]})",
+          R"({"name": "reduce_space", "statistics": ["sum", "var", "min"], "axes": "lat"})",
+          R"({"name": "reduce_space", "statistics": ["sum", "var", "max"], "axes": "lon"})",
+          R"({"name": "histogram", "bins": 33, "range": [-5, 50], "weights": "area"})",
+          R"({"name": "correlation", "variable": "a", "other": "b"})",
+          R"({"name": "regression", "variable": "a", "other": "b"})",
+          R"({"name": "regression", "variable": "a", "other": "b", "lags": [-1, 0, 2]})",
+          R"({"name": "reduce_time", "statistics": ["time_of_min", "time_of_max", "trend_error"]})",
+          R"({"name": "gradient", "outputs": "components"})",
+          R"({"name": "reduce_regions", "statistics": ["mean", "std", "min", "max", "count"],
+               "geometry": {"type": "Polygon", "coordinates": [[[0, 9], [170, 11], [1, 25]]]}})",
+      }) {
     expect_equal_targets(filters);
   }
 }

@@ -8,7 +8,9 @@
 #include <deque>
 #include <future>
 
+#include "grid/time_units.h"
 #include "memory/block_pool.h"
+#include "output/coordinate_labels.h"
 
 namespace nearcut {
 namespace {
@@ -19,6 +21,8 @@ constexpr std::int64_t kBatchFieldCountPerThread = 8 * 1024;
 constexpr std::int64_t kMaxFormattingThreadCount = 8;
 /// Exceeds the length of any number or time with its separator.
 constexpr std::size_t kMaxFieldBytes = 56;
+/// About 30,000 years. A larger value, such as a sum of times, is written as a number.
+constexpr double kMaxTimeSeconds = 1e12;
 
 /// Quotes `text` as RFC 4180 requires. A leading apostrophe stops spreadsheets from evaluating it.
 std::string escape_text(std::string_view text) {
@@ -45,8 +49,9 @@ char* format_number(long double value, DataType type, char* output) {
 /// The fields of one coordinate in consecutive rows. Each distinct one is formatted once.
 class CoordinateColumn {
  public:
-  CoordinateColumn(const ResultCoordinate& coordinate, const ResultDescription& description,
-                   IndexRange cells) {
+  /// `labels` are empty, or the escaped texts that replace the values.
+  CoordinateColumn(const ResultCoordinate& coordinate, std::span<const std::string> labels,
+                   const ResultDescription& description, IndexRange cells) {
     for (std::size_t axis = coordinate.axis_index + 1; axis < kResultAxisCount; ++axis) {
       rows_per_field_ *= description.axes[axis].size();
     }
@@ -55,6 +60,11 @@ class CoordinateColumn {
     fields_.resize(
         std::min(axis_size, divide_rounding_up(row_index_ + cells.size(), rows_per_field_)));
     for (std::int64_t index = cells.begin / rows_per_field_; Field & field : fields_) {
+      if (!labels.empty()) {
+        field.label = labels[index++ % axis_size];
+        max_field_bytes_ = std::max(max_field_bytes_, field.label.size() + kMaxFieldBytes);
+        continue;
+      }
       const double value = coordinate.values[index++ % axis_size];
       char* text = field.text.data();
       field.size =
@@ -64,7 +74,9 @@ class CoordinateColumn {
     }
   }
 
-  /// Writes the field of the next row, and returns its end. May overwrite kMaxFieldBytes.
+  [[nodiscard]] std::size_t get_max_field_bytes() const { return max_field_bytes_; }
+
+  /// Writes the field of the next row, and returns its end. May overwrite get_max_field_bytes().
   char* write_next_field(char* output) {
     const Field& field = fields_[field_index_];
     if (++row_index_ == rows_per_field_) {
@@ -72,15 +84,17 @@ class CoordinateColumn {
       field_index_ = field_index_ + 1 == fields_.size() ? 0 : field_index_ + 1;
     }
     std::memcpy(output, field.text.data(), kMaxFieldBytes);
-    return output + field.size;
+    return std::ranges::copy(field.label, output + field.size).out;
   }
 
  private:
   struct Field {
     std::array<char, kMaxFieldBytes> text{};
     std::size_t size = 0;
+    std::string_view label;
   };
 
+  std::size_t max_field_bytes_ = kMaxFieldBytes;
   std::vector<Field> fields_;
   std::size_t field_index_ = 0;
   std::int64_t rows_per_field_ = 1;
@@ -92,20 +106,42 @@ bool has_column(const ResultDescription& description, const ResultCoordinate& co
   return !coordinate.is_bounds && description.axes[coordinate.axis_index].is_dimension;
 }
 
-Result<Block> format_rows(const ResultSpool& spool, IndexRange cells) {
+/// Returns the fields of each coordinate that has labels, and none for the others.
+std::vector<std::vector<std::string>> escape_labels(const ResultDescription& description) {
+  std::vector<std::vector<std::string>> fields;
+  for (const ResultCoordinate& coordinate : description.coordinates) {
+    std::vector<std::string>& labels =
+        fields.emplace_back(find_labels(coordinate).value_or(LabelledCoordinate()).labels);
+    std::ranges::transform(labels, labels.begin(), escape_text);
+  }
+  return fields;
+}
+
+bool holds_times(const ResultVariable& variable) {
+  return get_attribute<std::string>(variable.attributes, "units") == kTimeUnits &&
+         variable.attributes.contains("calendar");
+}
+
+Result<Block> format_rows(const ResultSpool& spool,
+                          std::span<const std::vector<std::string>> labels, IndexRange cells) {
   const ResultDescription& description = spool.get_description();
   std::vector<CoordinateColumn> columns;
-  for (const ResultCoordinate& coordinate : description.coordinates) {
-    if (has_column(description, coordinate)) {
-      columns.emplace_back(coordinate, description, cells);
+  std::size_t row_bytes = description.variables.size() * kMaxFieldBytes;
+  for (std::size_t index = 0; index < labels.size(); ++index) {
+    if (const ResultCoordinate& coordinate = description.coordinates[index];
+        has_column(description, coordinate)) {
+      row_bytes +=
+          columns.emplace_back(coordinate, labels[index], description, cells).get_max_field_bytes();
     }
   }
   static_assert(std::numeric_limits<long double>::digits >= 64, "it must hold every int64");
   std::vector<std::vector<long double>> values(description.variables.size());
+  std::vector<bool> are_times(values.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
+    are_times[index] = holds_times(description.variables[index]);
     NEARCUT_ASSIGN_OR_RETURN(values[index], spool.read_values<long double>(index, cells));
   }
-  Block text(cells.size() * (columns.size() + values.size()) * kMaxFieldBytes);
+  Block text(cells.size() * row_bytes);
   char* const begin = reinterpret_cast<char*>(text.data());
   char* end = begin;
   for (std::int64_t row = 0; row < cells.size(); ++row) {
@@ -115,7 +151,11 @@ Result<Block> format_rows(const ResultSpool& spool, IndexRange cells) {
       *end++ = ',';
     }
     for (std::size_t index = 0; index < values.size(); ++index) {
-      end = format_number(values[index][row], description.variables[index].type, end);
+      const long double value = values[index][row];
+      end = are_times[index] && std::abs(value) < kMaxTimeSeconds
+                ? end + format_time_value(description.calendar, static_cast<double>(value))
+                            .copy(end, kMaxFieldBytes - 1)
+                : format_number(value, description.variables[index].type, end);
       *end++ = ',';
     }
     // Readers skip blank lines.
@@ -147,15 +187,17 @@ Status write_csv_file(const ResultSpool& spool, const File& file, std::int64_t m
   const std::int64_t thread_count = std::min(max_thread_count, kMaxFormattingThreadCount);
   const std::int64_t rows_per_batch =
       divide_rounding_up(kBatchFieldCountPerThread * thread_count, std::ssize(headings));
+  const std::vector<std::vector<std::string>> labels = escape_labels(description);
   std::deque<std::future<Result<Block>>> batches;
   IndexRange remaining{0, description.get_cell_count()};
   for (std::uint64_t offset = header.size(); !remaining.empty() || !batches.empty();
        batches.pop_front()) {
     for (; !remaining.empty() && std::ssize(batches) < thread_count;
          remaining.begin += rows_per_batch) {
-      batches.push_back(std::async(
-          thread_count > 1 ? std::launch::async : std::launch::deferred, format_rows,
-          std::cref(spool), intersect_ranges(remaining, {0, remaining.begin + rows_per_batch})));
+      batches.push_back(
+          std::async(thread_count > 1 ? std::launch::async : std::launch::deferred, format_rows,
+                     std::cref(spool), std::span(labels),
+                     intersect_ranges(remaining, {0, remaining.begin + rows_per_batch})));
     }
     NEARCUT_ASSIGN_OR_RETURN(const Block text, batches.front().get());
     NEARCUT_RETURN_IF_ERROR(file.write_at(offset, text.get_bytes()));

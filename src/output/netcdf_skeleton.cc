@@ -14,6 +14,7 @@
 
 #include "base/file.h"
 #include "output/attribute_type.h"
+#include "output/coordinate_labels.h"
 #include "output/file_conventions.h"
 #include "result/direct_write.h"
 #include "sources/netcdf_library.h"
@@ -128,6 +129,10 @@ class SkeletonBuilder {
     if (coordinate.is_bounds) {
       add_bounds_dimension();
     }
+    if (const std::optional<LabelledCoordinate> labelled = find_labels(coordinate)) {
+      add_labels(*labelled);
+      return;
+    }
     const hid_t properties = create_ordered_properties(H5P_DATASET_CREATE);
     if (is_record_coordinate(coordinate.variable)) {
       constexpr std::int64_t kMaxChunkSize = 1 << 16;
@@ -184,6 +189,18 @@ class SkeletonBuilder {
     return variable.name == "time" && variable.dimensions == std::vector{variable.name};
   }
 
+  void add_labels(const LabelledCoordinate& coordinate) {
+    const hid_t type = scope_.adopt_identifier(H5Tcopy(H5T_C_S1));
+    scope_.check_result(H5Tset_size(type, H5T_VARIABLE));
+    scope_.check_result(H5Tset_cset(type, H5T_CSET_UTF8));
+    std::vector<const char*> texts(coordinate.labels.size());
+    std::ranges::transform(coordinate.labels, texts.begin(),
+                           [](const std::string& label) { return label.c_str(); });
+    const hid_t dataset = create_variable(coordinate.variable, {texts.size()},
+                                          create_ordered_properties(H5P_DATASET_CREATE), type);
+    scope_.check_result(H5Dwrite(dataset, type, H5S_ALL, H5S_ALL, H5P_DEFAULT, texts.data()));
+  }
+
   void write_values(hid_t dataset, const double* values) {
     scope_.check_result(
         H5Dwrite(dataset, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
@@ -198,9 +215,9 @@ class SkeletonBuilder {
   }
 
   hid_t create_variable(const ResultVariable& variable, const std::vector<hsize_t>& shape,
-                        hid_t properties) {
+                        hid_t properties, std::optional<hid_t> text_type = std::nullopt) {
     const hid_t dataset = scope_.adopt_identifier(H5Dcreate2(
-        file_, variable.name.c_str(), get_hdf5_type(variable.type),
+        file_, variable.name.c_str(), text_type.value_or(get_hdf5_type(variable.type)),
         create_space(shape, is_record_coordinate(variable)), H5P_DEFAULT, properties, H5P_DEFAULT));
     if (variable.dimensions == std::vector{variable.name}) {
       define_dimension(dataset, variable.name, variable.name);

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "output/coordinate_labels.h"
 #include "output/file_conventions.h"
 #include "output/output_chunks.h"
 #include "output/zarr_metadata.h"
@@ -129,8 +130,14 @@ class ZarrWriter final : public ResultWriter {
 
   Status add_coordinate(const ResultCoordinate& coordinate, Json& metadata) {
     const Shape shape = description_.get_coordinate_shape(coordinate);
-    NEARCUT_RETURN_IF_ERROR(add_array(coordinate.variable, shape, shape, nullptr, metadata));
     const std::string key = get_chunk_key(coordinate.variable, Shape(shape.size(), 0));
+    if (const std::optional<LabelledCoordinate> labelled = find_labels(coordinate)) {
+      const FixedWidthTexts texts = pad_texts(labelled->labels);
+      NEARCUT_RETURN_IF_ERROR(add_array(labelled->variable, shape, shape, nullptr, metadata));
+      metadata[coordinate.variable.name + "/.zarray"]["dtype"] = fmt::format("<U{}", texts.width);
+      return write_key(key, std::as_bytes(std::span(texts.characters)));
+    }
+    NEARCUT_RETURN_IF_ERROR(add_array(coordinate.variable, shape, shape, nullptr, metadata));
     return visit_data_type(coordinate.variable.type, [&]<typename T>(T) {
       const std::vector<T> values(coordinate.values.begin(), coordinate.values.end());
       return write_key(key, std::as_bytes(std::span(values)));

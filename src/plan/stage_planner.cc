@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "grid/time_units.h"
 #include "plan/baseline_extension.h"
 #include "plan/binder.h"
 #include "plan/chain_rules.h"
@@ -153,7 +154,9 @@ Status plan_result(std::optional<DataType> floating_point_type, QueryPlan& plan)
       return make_error(ErrorCode::invalid_argument, "the query has two outputs named '{}'",
                         variable.name);
     }
-    if (is_floating_point(variable.output_type)) {
+    // float32 would round a time to two minutes.
+    if (is_floating_point(variable.output_type) &&
+        get_attribute<std::string>(variable.attributes, "units") != kTimeUnits) {
       variable.output_type = floating_point_type.value_or(variable.output_type);
     }
     variable.column_type = variable.output_type;

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "grid/time_units.h"
 #include "result/chunk_sizes.h"
 #include "result/output_attributes.h"
 
@@ -17,7 +18,7 @@ ResultCoordinate make_coordinate(const AuxiliaryCoordinate& source, const Axis& 
   attributes.erase("axis");
   if (source.name == "time") {
     attributes["standard_name"] = "time";
-    attributes["units"] = "seconds since 1970-01-01 00:00:00";
+    attributes["units"] = kTimeUnits;
     attributes["calendar"] = std::string(get_calendar_name(calendar));
   }
   ResultVariable variable{.name = source.name,

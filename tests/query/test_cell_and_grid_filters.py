@@ -106,6 +106,22 @@ def test_gradient_matches_numpy_across_segments_and_the_seam(cluster, source, lo
     assert_close(result.sst, sst)
 
 
+@pytest.mark.parametrize("lon", [[0, 360], [100, 250]])
+def test_gradient_components_need_only_their_own_neighbours(cluster, source, lon):
+    step = {"name": "gradient", "outputs": "components"}
+
+    result = run_filters(cluster, ["sst"], [step], lon=lon)
+
+    sst = source.sst.sel(lon=slice(*lon)).values
+    north, east = np.gradient(sst, axis=(1, 2))
+    if lon == [0, 360]:
+        east = (np.roll(sst, -1, axis=2) - np.roll(sst, 1, axis=2)) / 2
+    scale = np.where(np.isnan(sst), np.nan, 1 / np.radians(3) / 6371)
+    assert_close(result.sst_gradient_east, east * scale / np.cos(np.radians(LAT))[:, None])
+    assert_close(result.sst_gradient_north, north * scale)
+    assert not {"sst", "sst_gradient"} & set(result)
+
+
 def test_stride_matches_slicing(cluster, source):
     step = {"name": "stride", "time": 4, "lat": 7, "lon": 11}
 

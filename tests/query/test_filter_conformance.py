@@ -32,6 +32,13 @@ MONTHLY_MEAN = make_filter("reduce_time", resample="month")
 POLYGON = make_filter(
     "polygon", geometry={"type": "Polygon", "coordinates": [[[-50, -30], [80, -20], [10, 35]]]}
 )
+REGIONS = {
+    "type": "GeometryCollection",
+    "geometries": [
+        POLYGON["geometry"],
+        {"type": "Polygon", "coordinates": [[[30, -10], [200, 0], [100, 30]]]},
+    ],
+}
 POSITIONS = {"lat": np.linspace(-50, 38, 200).tolist(), "lon": np.linspace(-400, 700, 200).tolist()}
 TIMES = [str(np.datetime64("2020-01-20T01") + 9 * index) for index in range(200)]
 
@@ -77,6 +84,24 @@ CASES = {
     "track": [MASK, make_filter("track", time=TIMES, **POSITIONS)],
     "difference": [make_filter("difference", other="other:sst")],
     "correlation": [make_filter("correlation", other="other:wind")],
+    "regression": [make_filter("regression", other="other:wind")],
+    "lags": [make_filter("regression", other="other:wind", lags=[-3, 0, 20])],
+    "trend_error": [make_filter("reduce_time", statistics="trend_error", resample="8 days")],
+    "rolling_sum": [make_filter("rolling_sum", window=6, min_count=3)],
+    "components": [make_filter("gradient", outputs="components")],
+    "heatwave_intensity": [
+        make_filter(
+            "marine_heatwave",
+            percentile=60,
+            min_duration_days=2,
+            outputs=["intensity", "category", "threshold"],
+        )
+    ],
+    "reduce_regions": [make_filter("reduce_regions", geometry=REGIONS, statistics=MOMENTS)],
+    "regions_of_means": [MONTHLY_MEAN, make_filter("reduce_regions", geometry=REGIONS)],
+    "reduce_levels": [make_filter("reduce_levels", statistics=["integral", "max"], range=[0, 7])],
+    "levels_of_means": [MONTHLY_MEAN, make_filter("reduce_levels"), make_filter("reduce_space")],
+    "find_level": [make_filter("find_level", threshold=0.205, reference_level=1)],
     "fronts": [make_filter("fronts", threshold=0.008)],
     "front_frequency": [make_filter("fronts", threshold=0.008), make_filter("reduce_time")],
     "warm_spell": [MASK, make_filter("warm_spell", threshold=280)],
@@ -94,7 +119,8 @@ CASES = {
 SEGMENT_SHAPES = {"whole": "100,20,90", "tiled": "8,7,32", "thin": "3,20,13"}
 INPUT_MAGNITUDE = 310
 # CDO's data model has neither tracks nor levels along with a dimension of months or seasons.
-CASES_BEYOND_CDO = {"track", "calendar_days", "seasons", "monthly_cycle"}
+CASES_BEYOND_CDO = {"track", "calendar_days", "seasons", "monthly_cycle", "lags"}
+CASES_OF_COLUMNS = {"reduce_levels", "levels_of_means", "find_level"}
 # CF recommends, but does not require, that `point` and `bin` precede time and level.
 ORDER_ADVICE = "not in the recommended order"
 
@@ -186,7 +212,8 @@ def test_result_can_be_written_in_every_format(cluster, tmp_path, case):
         return tmp_path / f"result.{suffix}"
 
     query = make_query(case)
-    (tmp_path / "query.json").write_text(json.dumps(query | {"box": query["box"] | {"level": 10}}))
+    query["box"] |= {} if case in CASES_OF_COLUMNS else {"level": 10}
+    (tmp_path / "query.json").write_text(json.dumps(query))
     netcdf_path = write_output("nc")
     result = xr.load_dataset(netcdf_path)
     outputs = result[list_outputs(result)]

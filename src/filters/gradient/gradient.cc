@@ -1,4 +1,4 @@
-// The filter `gradient`: the magnitude of the horizontal gradient on the sphere, per kilometre.
+// The filter `gradient`: the horizontal gradient on the sphere, per kilometre.
 
 #include <algorithm>
 #include <cmath>
@@ -49,13 +49,16 @@ void copy_row_cells(const Column& source, std::int64_t source_width, IndexRange 
   }
 }
 
-/// Its output is the input variables, without the halo, followed by the gradients.
+/// Its output is the input variables, without the halo, followed by the parts of each gradient.
 class GradientFilter final : public Filter {
  public:
-  GradientFilter(const Schema& output_schema, std::span<const std::size_t> variable_indices)
+  GradientFilter(const Schema& output_schema, std::span<const std::size_t> variable_indices,
+                 std::span<const GradientPart> parts)
       : grid_(output_schema.grid),
         variable_indices_(variable_indices),
-        input_variable_count_(output_schema.variables.size() - variable_indices.size()),
+        parts_(parts),
+        input_variable_count_(output_schema.variables.size() -
+                              variable_indices.size() * parts.size()),
         output_buffer_(output_schema) {}
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
@@ -136,24 +139,28 @@ class GradientFilter final : public Filter {
         pole_distance <= get_coordinate_tolerance(*grid_.lat, stencil.span_degrees)
             ? 0
             : pole_distance * kRadiansPerDegree;
+    std::size_t column_index = input_variable_count_;
     for (std::size_t index = 0; index < variable_indices_.size(); ++index) {
-      compute_gradient_row(
-          {.width = region_.lon.size(),
-           .south = &get_decoded_row(index, stencil.has_previous ? row - 1 : row)[halo_width],
-           .centre = &get_decoded_row(index, row)[halo_width],
-           .north = &get_decoded_row(index, stencil.has_next ? row + 1 : row)[halo_width],
-           .has_western_neighbour = has_western_neighbour_.data(),
-           .has_eastern_neighbour = has_eastern_neighbour_.data(),
-           .inverse_zonal_degrees = inverse_zonal_degrees_.data(),
-           .zonal_degrees_per_kilometre = 1 / (kKilometresPerDegree * compute_sine(colatitude)),
-           .inverse_meridional_kilometres = 1 / (kKilometresPerDegree * stencil.span_degrees)},
-          output_buffer_.get_next_row(input_variable_count_ + index));
+      const GradientRow cells{
+          .width = region_.lon.size(),
+          .south = &get_decoded_row(index, stencil.has_previous ? row - 1 : row)[halo_width],
+          .centre = &get_decoded_row(index, row)[halo_width],
+          .north = &get_decoded_row(index, stencil.has_next ? row + 1 : row)[halo_width],
+          .has_western_neighbour = has_western_neighbour_.data(),
+          .has_eastern_neighbour = has_eastern_neighbour_.data(),
+          .inverse_zonal_degrees = inverse_zonal_degrees_.data(),
+          .zonal_degrees_per_kilometre = 1 / (kKilometresPerDegree * compute_sine(colatitude)),
+          .inverse_meridional_kilometres = 1 / (kKilometresPerDegree * stencil.span_degrees)};
+      for (const GradientPart part : parts_) {
+        compute_gradient_row(cells, part, output_buffer_.get_next_row(column_index++));
+      }
     }
     return output_buffer_.commit_row(time_index, row, output);
   }
 
   const Grid& grid_;
   std::span<const std::size_t> variable_indices_;
+  std::span<const GradientPart> parts_;
   std::size_t input_variable_count_;
   OutputBuffer output_buffer_;
   Region region_;
@@ -167,15 +174,18 @@ class GradientFilter final : public Filter {
 
 class GradientPlan final : public FilterPlan {
  public:
-  GradientPlan(Schema output_schema, std::vector<std::size_t> variable_indices)
-      : FilterPlan(std::move(output_schema)), variable_indices_(std::move(variable_indices)) {}
+  GradientPlan(Schema output_schema, std::vector<std::size_t> variable_indices,
+               std::vector<GradientPart> parts)
+      : FilterPlan(std::move(output_schema)),
+        variable_indices_(std::move(variable_indices)),
+        parts_(std::move(parts)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
     return {add_halo(output_region, get_output_schema().grid, 1)};
   }
 
   std::unique_ptr<Filter> create_filter() const override {
-    return std::make_unique<GradientFilter>(get_output_schema(), variable_indices_);
+    return std::make_unique<GradientFilter>(get_output_schema(), variable_indices_, parts_);
   }
 
   double get_nanoseconds_per_input_cell() const override {
@@ -184,15 +194,20 @@ class GradientPlan final : public FilterPlan {
 
  private:
   std::vector<std::size_t> variable_indices_;
+  std::vector<GradientPart> parts_;
 };
 
-StreamVariable describe_gradient(const StreamVariable& source) {
+StreamVariable describe_gradient(const StreamVariable& source, GradientPart part) {
+  // In the order of GradientPart.
+  constexpr std::array kSuffixes = {"_gradient", "_gradient_east", "_gradient_north"};
+  constexpr std::array kTitles = {"magnitude", "eastward component", "northward component"};
   StreamVariable variable = make_computed_variable(source);
   variable.packed_origins.clear();
-  variable.name += "_gradient";
+  variable.name += kSuffixes[static_cast<std::size_t>(part)];
   variable.kind = VariableKind::quantity;
   variable.attributes = {
-      {"long_name", fmt::format("magnitude of the horizontal gradient of {}", source.name)}};
+      {"long_name", fmt::format("{} of the horizontal gradient of {}",
+                                kTitles[static_cast<std::size_t>(part)], source.name)}};
   if (const std::string units = get_text_attribute(source, "units"); !units.empty()) {
     variable.attributes["units"] = units == "1" ? "km-1" : parenthesize_units(units) + " km-1";
   }
@@ -202,15 +217,23 @@ StreamVariable describe_gradient(const StreamVariable& source) {
 struct GradientParameters {
   std::vector<std::string> variable_names;
   std::string outputs;
+
+  [[nodiscard]] std::vector<GradientPart> list_parts() const {
+    return outputs == "components" ? std::vector{GradientPart::east, GradientPart::north}
+                                   : std::vector{GradientPart::magnitude};
+  }
 };
 
 Result<std::vector<std::size_t>> bind_gradient(const GradientParameters& parameters,
                                                Schema& schema) {
   NEARCUT_ASSIGN_OR_RETURN(auto indices, select_variables(schema, parameters.variable_names));
   for (const std::size_t index : indices) {
-    schema.variables.push_back(describe_gradient(schema.variables[index]));
-    schema.variables.back().is_output = parameters.outputs != "input";
-    schema.variables[index].is_output = parameters.outputs != "gradient";
+    for (const GradientPart part : parameters.list_parts()) {
+      schema.variables.push_back(describe_gradient(schema.variables[index], part));
+      schema.variables.back().is_output = parameters.outputs != "input";
+    }
+    schema.variables[index].is_output =
+        parameters.outputs == "input" || parameters.outputs == "both";
   }
   return indices;
 }
@@ -225,23 +248,29 @@ FilterPlanResult create_gradient_plan(const GradientParameters& parameters,
                       schema.grid.lat->size(), schema.grid.lon->size());
   }
   NEARCUT_ASSIGN_OR_RETURN(auto variable_indices, bind_gradient(parameters, schema));
-  const std::span gradients = std::span(schema.variables).last(variable_indices.size());
+  std::vector<GradientPart> parts = parameters.list_parts();
+  const std::span gradients =
+      std::span(schema.variables).last(variable_indices.size() * parts.size());
   for (std::size_t index = 0; index < gradients.size(); ++index) {
     if (std::ranges::count(schema.variables, gradients[index].name, &StreamVariable::name) > 1) {
       return make_error(ErrorCode::invalid_argument,
                         "filter 'gradient' would add a second variable named '{}'; copy '{}' to "
                         "another name with 'derive', and put that name in 'variables'",
-                        gradients[index].name, schema.variables[variable_indices[index]].name);
+                        gradients[index].name,
+                        schema.variables[variable_indices[index / parts.size()]].name);
     }
   }
   arguments.normal_form.add_list("variables", variable_indices);
-  return std::make_unique<GradientPlan>(std::move(schema), std::move(variable_indices));
+  arguments.normal_form.add_values("part_count", parts.size());
+  return std::make_unique<GradientPlan>(std::move(schema), std::move(variable_indices),
+                                        std::move(parts));
 }
 
 LogicalFilter parse_gradient(JsonObjectReader& reader) {
   const GradientParameters parameters{
       read_variable_names(reader),
-      reader.get_choice("outputs", {"gradient", "input", "both"}).value_or("gradient")};
+      reader.get_choice("outputs", {"gradient", "components", "input", "both"})
+          .value_or("gradient")};
   return make_logical_filter(
       {.traits = {.combines_cells = true}, .referenced_names = parameters.variable_names},
       parameters, create_gradient_plan, bind_gradient);

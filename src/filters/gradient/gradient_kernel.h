@@ -24,7 +24,9 @@ struct GradientRow {
   double inverse_meridional_kilometres = 0;
 };
 
-/// Writes one row of float64 magnitudes. A magnitude that is not finite is missing.
-void compute_gradient_row(const GradientRow& row, MutableColumn output);
+enum class GradientPart : std::uint8_t { magnitude, east, north };
+
+/// Writes one row of float64 values. One that is not finite is missing.
+void compute_gradient_row(const GradientRow& row, GradientPart part, MutableColumn output);
 
 }  // namespace nearcut

@@ -20,7 +20,7 @@ struct SandboxedParameters {
   std::shared_ptr<sandbox::ProcessPool> pool;
   std::vector<std::string> variable_names;
   std::vector<double> values;
-  std::optional<PeriodUnit> resample_unit;
+  std::optional<PeriodLength> resample_period;
 };
 
 /// A filter with one input also applies to a variable of another name, if that is unambiguous.
@@ -142,10 +142,11 @@ FilterPlanResult create_sandboxed_plan(const SandboxedParameters& parameters,
     return create_block_plan(std::move(call), std::move(schema));
   }
   std::optional<GroupedTime> periods;
-  if (parameters.resample_unit) {
+  if (parameters.resample_period) {
     NEARCUT_RETURN_IF_ERROR(check_time_axis(input.grid, "'resample'"));
-    NEARCUT_ASSIGN_OR_RETURN(periods, group_by_period(input.grid, *parameters.resample_unit));
-    form.add_values("resample", *parameters.resample_unit);
+    NEARCUT_ASSIGN_OR_RETURN(periods, group_by_period(input.grid, *parameters.resample_period));
+    form.add_values("resample", parameters.resample_period->unit,
+                    parameters.resample_period->day_count);
   }
   return create_series_plan(std::move(call), std::move(schema), std::move(periods));
 }
@@ -160,7 +161,7 @@ LogicalFilter parse_sandboxed_filter(SandboxedParameters parameters, JsonObjectR
                                     : reader.get_required<double>(name));
   }
   if (manifest.series_axis == SeriesAxis::time) {
-    parameters.resample_unit = read_resample_unit(reader);
+    parameters.resample_period = read_resample_period(reader);
   }
   LogicalFilter filter{
       .traits = {.is_external = true, .combines_cells = true, .halo = manifest.halo},

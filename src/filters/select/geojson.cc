@@ -217,4 +217,28 @@ Result<std::vector<Polygon>> parse_geojson_polygons(const Json& object, LongEdge
   return polygons;
 }
 
+Result<GeometryMembers> read_geometry_members(JsonObjectReader& parameters) {
+  GeometryMembers members{parameters.find_member("geometry")};
+  if (members.geometry == nullptr) {
+    parameters.record_error("'geometry' is required");
+  }
+  if (const auto name = parameters.get_choice("long_edges", {"wrap", "straight"})) {
+    members.rule = name == "wrap" ? LongEdgeRule::wrap : LongEdgeRule::straight;
+  }
+  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+  return members;
+}
+
+void append_polygon_numbers(const std::vector<Polygon>& polygons, std::vector<double>& numbers) {
+  for (const Polygon& polygon : polygons) {
+    numbers.push_back(static_cast<double>(polygon.size()));
+    for (const Ring& ring : polygon) {
+      numbers.push_back(static_cast<double>(ring.size()));
+      for (const Vertex vertex : ring) {
+        numbers.insert(numbers.end(), {vertex.lon, vertex.lat});
+      }
+    }
+  }
+}
+
 }  // namespace nearcut

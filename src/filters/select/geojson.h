@@ -26,4 +26,15 @@ enum class LongEdgeRule : std::uint8_t { refuse, wrap, straight };
 [[nodiscard]] Result<std::vector<Polygon>> parse_geojson_polygons(const Json& object,
                                                                   LongEdgeRule rule);
 
+struct GeometryMembers {
+  const Json* geometry = nullptr;
+  LongEdgeRule rule = LongEdgeRule::refuse;
+};
+
+/// Reads "geometry" and "long_edges" as the last members of `parameters`, and checks all of them.
+[[nodiscard]] Result<GeometryMembers> read_geometry_members(JsonObjectReader& parameters);
+
+/// Appends numbers that identify `polygons`, for a normal form. No size among them is negative.
+void append_polygon_numbers(const std::vector<Polygon>& polygons, std::vector<double>& numbers);
+
 }  // namespace nearcut

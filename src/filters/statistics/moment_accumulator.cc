@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "filters/common/column_kernels.h"
 #include "filters/common/deterministic_math.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -10,49 +9,13 @@
 #include <hwy/foreach_target.h>
 
 #include "filters/common/occupied_groups-inl.h"
+#include "filters/statistics/moment_state-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearcut::HWY_NAMESPACE {
 namespace {
 
 constexpr hn::Rebind<std::int32_t, DoubleTag> kCounts;
-
-HWY_INLINE DoubleVector load_cells(std::span<const double> array, std::size_t index) {
-  return hn::LoadU(kDoubles, &array[index]);
-}
-
-HWY_INLINE DoubleVector load_counts(const MomentAccumulator& state, std::size_t index) {
-  return hn::Abs(load_as_doubles(&state.counts[index]));
-}
-
-HWY_INLINE DoubleVector load_weights(const MomentAccumulator& state, std::size_t index) {
-  return state.weights.empty() ? load_counts(state, index) : load_cells(state.weights, index);
-}
-
-/// One vector of the arrays `counts`, `sums` and `weights` of a MomentAccumulator.
-struct SampleSums {
-  DoubleVector counts;
-  DoubleVector sums;
-  DoubleVector weights;
-
-  [[nodiscard]] HWY_INLINE DoubleMask has_equal_samples() const {
-    return hn::Gt(counts, hn::Zero(kDoubles));
-  }
-
-  [[nodiscard]] HWY_INLINE DoubleVector get_totals() const {
-    return hn::IfThenElse(has_equal_samples(), hn::Mul(sums, weights), sums);
-  }
-
-  [[nodiscard]] HWY_INLINE DoubleVector get_means() const {
-    return hn::IfThenElse(hn::And(has_equal_samples(), hn::Gt(weights, hn::Zero(kDoubles))), sums,
-                          hn::Div(sums, weights));
-  }
-};
-
-HWY_INLINE SampleSums load_sums(const MomentAccumulator& state, std::size_t index) {
-  return {load_as_doubles(&state.counts[index]), load_cells(state.sums, index),
-          load_weights(state, index)};
-}
 
 /// Adds `added` to the counts and sums of `state`, whose weights must not yet include it.
 HWY_INLINE void update_sums(const MomentAccumulator& state, std::size_t index, DoubleMask mask,
@@ -87,6 +50,56 @@ HWY_INLINE void update_extrema(DoubleMask mask, DoubleVector values, double* ext
   hn::StoreU(hn::IfThenElse(mask, kSelect(previous, values), previous), kDoubles, extrema);
 }
 
+/// Takes `times` where `values` are the first samples or more extreme than all earlier ones.
+/// Precedes the update of the extrema.
+HWY_INLINE void update_times(DoubleMask mask, DoubleMask is_more_extreme, DoubleVector times,
+                             double* times_of_extrema) {
+  const DoubleVector previous = hn::LoadU(kDoubles, times_of_extrema);
+  const DoubleMask is_first = hn::Not(hn::Eq(previous, previous));
+  hn::StoreU(hn::IfThenElse(hn::And(mask, hn::Or(is_more_extreme, is_first)), times, previous),
+             kDoubles, times_of_extrema);
+}
+
+/// `load_times` takes the member of MomentAccumulator to which its times belong.
+template <typename Function>
+HWY_INLINE void update_minima(const MomentAccumulator& state, std::size_t index, DoubleMask mask,
+                              DoubleVector values, const Function& load_times) {
+  if (!state.times_of_minima.empty()) {
+    update_times(mask, hn::Lt(values, load_cells(state.minima, index)),
+                 load_times(&MomentAccumulator::times_of_minima), &state.times_of_minima[index]);
+  }
+  update_extrema<select_smaller>(mask, values, &state.minima[index]);
+}
+
+template <typename Function>
+HWY_INLINE void update_maxima(const MomentAccumulator& state, std::size_t index, DoubleMask mask,
+                              DoubleVector values, const Function& load_times) {
+  if (!state.times_of_maxima.empty()) {
+    update_times(mask, hn::Gt(values, load_cells(state.maxima, index)),
+                 load_times(&MomentAccumulator::times_of_maxima), &state.times_of_maxima[index]);
+  }
+  update_extrema<select_larger>(mask, values, &state.maxima[index]);
+}
+
+/// Returns the growth of the squared residuals by a point that is `offsets` and `deviations` away
+/// from the means and has the weight `factors`: its squared distance from the present line, less
+/// the share that the new line removes. Precedes the update of the line.
+HWY_INLINE DoubleVector compute_added_residuals(const MomentAccumulator& state, std::size_t index,
+                                                DoubleVector factors, DoubleVector offsets,
+                                                DoubleVector deviations) {
+  const DoubleVector zeros = hn::Zero(kDoubles);
+  const DoubleVector squares = load_cells(state.squared_covariate_deviations, index);
+  const DoubleVector new_squares = hn::Add(squares, hn::Mul(hn::Mul(factors, offsets), offsets));
+  const DoubleVector misfits = hn::Sub(
+      hn::Mul(deviations, squares), hn::Mul(load_cells(state.deviation_products, index), offsets));
+  // While all covariates are equal, the line passes through the first point that has another one.
+  const DoubleVector without_line =
+      hn::IfThenElseZero(hn::Eq(offsets, zeros), hn::Mul(deviations, deviations));
+  return hn::Mul(factors,
+                 hn::IfThenElse(hn::Eq(squares, zeros), without_line,
+                                hn::Mul(hn::Div(misfits, hn::Mul(squares, new_squares)), misfits)));
+}
+
 /// Joins a set of samples, given by its weight and means, with those of `state`, whose weights must
 /// not yet include it. This is the pairwise update of Chan, Golub and LeVeque, less the set's own
 /// squared deviations.
@@ -111,6 +124,13 @@ HWY_INLINE void update_deviations(const MomentAccumulator& state, std::size_t in
   if (!state.covariate_means.empty()) {
     const DoubleVector offsets = hn::Sub(covariate_means, load_cells(state.covariate_means, index));
     const DoubleVector scaled_offsets = hn::Mul(factors, offsets);
+    if (!state.squared_residuals.empty()) {
+      add_where(mask,
+                hn::IfThenElse(is_finite,
+                               compute_added_residuals(state, index, factors, offsets, deviations),
+                               hn::Set(kDoubles, kNan)),
+                &state.squared_residuals[index]);
+    }
     add_where(mask, hn::Mul(offsets, shares), &state.covariate_means[index]);
     add_where(mask, hn::Mul(scaled_offsets, offsets), &state.squared_covariate_deviations[index]);
     add_where(
@@ -152,11 +172,12 @@ HWY_INLINE void update_moments(const MomentAccumulator& state, std::size_t index
   if (!state.weights.empty()) {
     add_where(is_valid, weights, &state.weights[index]);
   }
+  const auto load_times = [&](auto) HWY_ATTR { return hn::Set(kDoubles, properties.time); };
   if (!state.minima.empty()) {
-    update_extrema<select_smaller>(is_valid, values, &state.minima[index]);
+    update_minima(state, index, is_valid, values, load_times);
   }
   if (!state.maxima.empty()) {
-    update_extrema<select_larger>(is_valid, values, &state.maxima[index]);
+    update_maxima(state, index, is_valid, values, load_times);
   }
 }
 
@@ -271,58 +292,6 @@ HWY_INLINE double reduce_row(std::span<const std::uint64_t> validity, double ide
   return hn::GetLane(total);
 }
 
-HWY_INLINE DoubleVector compute_correlation(const MomentAccumulator& state, std::size_t index) {
-  const DoubleVector ratios =
-      hn::Div(load_cells(state.deviation_products, index),
-              hn::Mul(hn::Sqrt(load_cells(state.squared_deviations, index)),
-                      hn::Sqrt(load_cells(state.squared_covariate_deviations, index))));
-  return select_larger(select_smaller(ratios, hn::Set(kDoubles, 1)), hn::Set(kDoubles, -1));
-}
-
-HWY_INLINE DoubleVector compute_moment(const MomentAccumulator& state, Moment moment,
-                                       std::size_t index, DoubleVector weights) {
-  switch (moment) {
-    case Moment::total_weight:
-      return weights;
-    case Moment::sum:
-      return load_sums(state, index).get_totals();
-    case Moment::mean:
-      return state.sums.empty() ? load_cells(state.running_means, index)
-                                : load_sums(state, index).get_means();
-    case Moment::min:
-      return load_cells(state.minima, index);
-    case Moment::max:
-      return load_cells(state.maxima, index);
-    case Moment::slope:
-      return hn::Div(load_cells(state.deviation_products, index),
-                     load_cells(state.squared_covariate_deviations, index));
-    case Moment::correlation:
-      return compute_correlation(state, index);
-    default:
-      const auto variances = hn::Div(load_cells(state.squared_deviations, index), weights);
-      return moment == Moment::variance ? variances : hn::Sqrt(variances);
-  }
-}
-
-/// Writes the vectors `compute_values(accumulator_index, output_cell)`, in which NaN is missing.
-template <typename Function>
-HWY_INLINE void write_rows(const MomentAccumulator& state, IndexRange rows, MutableColumn output,
-                           const Function& compute_values) {
-  std::size_t first_cell = 0;
-  for (std::int64_t row = rows.begin; row < rows.end; ++row) {
-    for (std::int64_t x = 0; x < state.width; x += 64, first_cell += 64) {
-      const std::int64_t cell_count = std::min<std::int64_t>(64, state.width - x);
-      std::uint64_t bits = 0;
-      for (std::int64_t cell = 0; cell < cell_count; cell += kDoubleLaneCount) {
-        const auto values = compute_values(row * state.row_stride + x + cell, first_cell + cell);
-        hn::Store(values, kDoubles, static_cast<double*>(output.values) + first_cell + cell);
-        bits |= convert_mask_to_bits(kDoubles, hn::Eq(values, values)) << cell;
-      }
-      output.validity[first_cell / 64] = bits & (~std::uint64_t{0} >> (64 - cell_count));
-    }
-  }
-}
-
 }  // namespace
 
 void accumulate_moments(const MomentAccumulator& state, IndexRange rows, const Column& column,
@@ -334,6 +303,32 @@ void accumulate_moments(const MomentAccumulator& state, IndexRange rows, const C
     kKernels[static_cast<std::size_t>(find_array_set(state, properties))](state, rows, column,
                                                                           properties);
   });
+}
+
+void accumulate_total(const MomentAccumulator& state, std::int64_t index,
+                      const SampleTotal& total) {
+  const DoubleVector weights = hn::Set(kDoubles, total.weight);
+  if (!state.running_means.empty()) {
+    update_deviations(state, index, hn::FirstN(kDoubles, 1), weights, hn::Set(kDoubles, total.mean),
+                      hn::Zero(kDoubles));
+    state.squared_deviations[index] += total.squared_deviations;
+  }
+  if (state.sums.empty()) {
+    state.counts[index] += total.count;
+  } else {
+    update_sums(state, index, hn::FirstN(kDoubles, 1),
+                {hn::Set(kDoubles, total.has_equal_samples ? total.count : -total.count),
+                 hn::Set(kDoubles, total.has_equal_samples ? total.mean : total.sum), weights});
+  }
+  if (!state.weights.empty()) {
+    state.weights[index] += total.weight;
+  }
+  if (!state.minima.empty()) {
+    state.minima[index] = std::min(state.minima[index], total.minimum);
+  }
+  if (!state.maxima.empty()) {
+    state.maxima[index] = std::max(state.maxima[index], total.maximum);
+  }
 }
 
 void accumulate_row_total(const MomentAccumulator& state, std::int64_t index,
@@ -366,35 +361,39 @@ void accumulate_row_total(const MomentAccumulator& state, std::int64_t index,
       may_be_equal && reduce_row<add_vectors>(words, 0, [&](std::size_t x) HWY_ATTR {
                         return hn::Abs(hn::Sub(get_values(x), hn::Set(kDoubles, last_value)));
                       }) == 0;
+  SampleTotal total{.count = count,
+                    .weight = properties.weight * weight,
+                    .sum = properties.weight * sum,
+                    .mean = are_equal ? last_value : sum / weight,
+                    .has_equal_samples = are_equal};
   if (!state.running_means.empty()) {
-    const DoubleVector means = hn::Set(kDoubles, are_equal ? last_value : sum / weight);
-    update_deviations(state, index, hn::FirstN(kDoubles, 1),
-                      hn::Set(kDoubles, properties.weight * weight), means, hn::Zero(kDoubles));
-    state.squared_deviations[index] +=
+    total.squared_deviations =
         properties.weight * reduce_row<add_vectors>(words, 0, [&](std::size_t x) HWY_ATTR {
-          const DoubleVector deviations = hn::Sub(get_values(x), means);
+          const DoubleVector deviations = hn::Sub(get_values(x), hn::Set(kDoubles, total.mean));
           return hn::Mul(get_weights(x), hn::Mul(deviations, deviations));
         });
   }
-  if (state.sums.empty()) {
-    state.counts[index] += count;
-  } else {
-    update_sums(state, index, hn::FirstN(kDoubles, 1),
-                {hn::Set(kDoubles, are_equal ? count : -count),
-                 hn::Set(kDoubles, are_equal ? last_value : properties.weight * sum),
-                 hn::Set(kDoubles, properties.weight * weight)});
-  }
-  if (!state.weights.empty()) {
-    state.weights[index] += properties.weight * weight;
-  }
   if (!state.minima.empty()) {
-    state.minima[index] =
-        std::min(state.minima[index], reduce_row<select_smaller>(words, kInfinity, get_values));
+    total.minimum = reduce_row<select_smaller>(words, kInfinity, get_values);
   }
   if (!state.maxima.empty()) {
-    state.maxima[index] =
-        std::max(state.maxima[index], reduce_row<select_larger>(words, -kInfinity, get_values));
+    total.maximum = reduce_row<select_larger>(words, -kInfinity, get_values);
   }
+  HWY_NAMESPACE::accumulate_total(state, index, total);
+}
+
+/// Returns the squared residuals that a common slope adds to those of two lines with equal means.
+HWY_INLINE DoubleVector compute_slope_residuals(const MomentAccumulator& left,
+                                                const MomentAccumulator& right, std::size_t index) {
+  const DoubleVector zeros = hn::Zero(kDoubles);
+  const DoubleVector left_squares = load_cells(left.squared_covariate_deviations, index);
+  const DoubleVector right_squares = load_cells(right.squared_covariate_deviations, index);
+  const DoubleVector differences =
+      hn::Sub(compute_slopes(left, index), compute_slopes(right, index));
+  const DoubleVector factors =
+      hn::Mul(left_squares, hn::Div(right_squares, hn::Add(left_squares, right_squares)));
+  return hn::IfThenZeroElse(hn::Or(hn::Eq(left_squares, zeros), hn::Eq(right_squares, zeros)),
+                            hn::Mul(hn::Mul(factors, differences), differences));
 }
 
 /// Follows the updates that read the previous weights.
@@ -405,15 +404,20 @@ HWY_INLINE void merge_other_arrays(const MomentAccumulator& left, const MomentAc
       add_where(mask, load_cells(addends, index), &sums[index]);
     }
   };
+  if (!left.squared_residuals.empty()) {
+    add_where(mask, compute_slope_residuals(left, right, index), &left.squared_residuals[index]);
+  }
+  add_array(left.squared_residuals, right.squared_residuals);
   add_array(left.weights, right.weights);
   add_array(left.squared_deviations, right.squared_deviations);
   add_array(left.squared_covariate_deviations, right.squared_covariate_deviations);
   add_array(left.deviation_products, right.deviation_products);
+  const auto load_times = [&](auto array) HWY_ATTR { return load_cells(right.*array, index); };
   if (!left.minima.empty()) {
-    update_extrema<select_smaller>(mask, load_cells(right.minima, index), &left.minima[index]);
+    update_minima(left, index, mask, load_cells(right.minima, index), load_times);
   }
   if (!left.maxima.empty()) {
-    update_extrema<select_larger>(mask, load_cells(right.maxima, index), &left.maxima[index]);
+    update_maxima(left, index, mask, load_cells(right.maxima, index), load_times);
   }
 }
 
@@ -456,25 +460,6 @@ void merge_moments(const MomentAccumulator left, const MomentAccumulator right) 
   }
 }
 
-void write_real_moment(const MomentAccumulator state, Moment moment, IndexRange rows,
-                       MutableColumn output, MinimumCoverage coverage) {
-  write_rows(state, rows, output, [&](std::size_t index, std::size_t) HWY_ATTR {
-    const DoubleVector weights = load_weights(state, index);
-    const auto is_covered =
-        hn::And(hn::Ge(load_counts(state, index), hn::Set(kDoubles, coverage.count)),
-                hn::Ge(weights, hn::Set(kDoubles, coverage.weight)));
-    return hn::IfThenElse(is_covered, compute_moment(state, moment, index, weights),
-                          hn::Set(kDoubles, kNan));
-  });
-}
-
-void subtract_means(const MomentAccumulator state, IndexRange rows, MutableColumn output) {
-  write_rows(state, rows, output, [&](std::size_t index, std::size_t cell) HWY_ATTR {
-    return hn::Sub(hn::Load(kDoubles, static_cast<const double*>(output.values) + cell),
-                   compute_moment(state, Moment::mean, index, load_weights(state, index)));
-  });
-}
-
 }  // namespace nearcut::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -490,7 +475,10 @@ constexpr std::array kRealArrays = {&MomentAccumulator::weights,
                                     &MomentAccumulator::squared_deviations,
                                     &MomentAccumulator::covariate_means,
                                     &MomentAccumulator::squared_covariate_deviations,
-                                    &MomentAccumulator::deviation_products};
+                                    &MomentAccumulator::deviation_products,
+                                    &MomentAccumulator::squared_residuals,
+                                    &MomentAccumulator::times_of_minima,
+                                    &MomentAccumulator::times_of_maxima};
 
 }  // namespace
 
@@ -510,20 +498,25 @@ MomentAccumulator allocate_moments(std::span<const Moment> moments, bool is_weig
     return arena.allocate_array<double>(has_any_of(users) ? cell_count : 0);
   };
   using enum Moment;
-  const auto centred_moments = {variance, standard_deviation, slope, correlation};
+  const auto paired_moments = {slope, correlation, intercept, slope_error};
+  const auto centred_moments = {variance,    standard_deviation, slope,
+                                correlation, intercept,          slope_error};
   return {
       .width = width,
       .row_stride = row_stride,
       .counts = arena.allocate_array<std::int32_t>(cell_count),
       .weights = arena.allocate_array<double>(is_weighted ? cell_count : 0),
       .sums = allocate_if_needed({sum, has_any_of(centred_moments) && !is_weighted ? sum : mean}),
-      .minima = allocate_if_needed({min}),
-      .maxima = allocate_if_needed({max}),
+      .minima = allocate_if_needed({min, time_of_min}),
+      .maxima = allocate_if_needed({max, time_of_max}),
       .running_means = allocate_if_needed(centred_moments),
       .squared_deviations = allocate_if_needed({variance, standard_deviation, correlation}),
-      .covariate_means = allocate_if_needed({slope, correlation}),
-      .squared_covariate_deviations = allocate_if_needed({slope, correlation}),
-      .deviation_products = allocate_if_needed({slope, correlation})};
+      .covariate_means = allocate_if_needed(paired_moments),
+      .squared_covariate_deviations = allocate_if_needed(paired_moments),
+      .deviation_products = allocate_if_needed(paired_moments),
+      .squared_residuals = allocate_if_needed({slope_error}),
+      .times_of_minima = allocate_if_needed({time_of_min}),
+      .times_of_maxima = allocate_if_needed({time_of_max})};
 }
 
 MomentAccumulator allocate_means(std::int64_t row_count, std::int64_t width, Arena& arena) {
@@ -561,10 +554,13 @@ void reset_moments(const MomentAccumulator& accumulator) {
   std::ranges::fill(accumulator.counts, 0);
   std::ranges::fill(accumulator.minima, kInfinity);
   std::ranges::fill(accumulator.maxima, -kInfinity);
+  std::ranges::fill(accumulator.times_of_minima, kNan);
+  std::ranges::fill(accumulator.times_of_maxima, kNan);
   for (const std::span<double> array :
        {accumulator.weights, accumulator.sums, accumulator.running_means,
         accumulator.squared_deviations, accumulator.covariate_means,
-        accumulator.squared_covariate_deviations, accumulator.deviation_products}) {
+        accumulator.squared_covariate_deviations, accumulator.deviation_products,
+        accumulator.squared_residuals}) {
     std::ranges::fill(array, 0.0);
   }
 }
@@ -580,33 +576,13 @@ void accumulate_row_total(const MomentAccumulator& accumulator, std::int64_t row
   NEARCUT_DISPATCH(accumulate_row_total)(accumulator, row_index, values, validity, properties);
 }
 
+void accumulate_total(const MomentAccumulator& accumulator, std::int64_t index,
+                      const SampleTotal& total) {
+  NEARCUT_DISPATCH(accumulate_total)(accumulator, index, total);
+}
+
 void merge_moments(const MomentAccumulator& left, const MomentAccumulator& right) {
   NEARCUT_DISPATCH(merge_moments)(left, right);
-}
-
-void write_moment(const MomentAccumulator& accumulator, Moment moment, IndexRange rows,
-                  MutableColumn output, MinimumCoverage coverage) {
-  if (moment != Moment::count) {
-    return NEARCUT_DISPATCH(write_real_moment)(
-        accumulator, moment, rows, output,
-        moment == Moment::total_weight ? MinimumCoverage{.count = 0} : coverage);
-  }
-  const std::int64_t width = accumulator.width;
-  for (std::int64_t row = rows.begin; row < rows.end; ++row) {
-    std::ranges::transform(
-        accumulator.counts.subspan(row * accumulator.row_stride, width),
-        static_cast<std::int32_t*>(output.values) + (row - rows.begin) * get_row_stride(width),
-        [](std::int32_t count) { return std::abs(count); });
-  }
-  set_all_valid(width, std::span(output.validity, rows.size() * get_row_word_count(width)));
-}
-
-void subtract_means(const MomentAccumulator& accumulator, IndexRange rows, const Column& column,
-                    MutableColumn output) {
-  unpack_column_with_fill(column, kNan,
-                          std::span(static_cast<double*>(output.values),
-                                    rows.size() * get_row_stride(accumulator.width)));
-  NEARCUT_DISPATCH(subtract_means)(accumulator, rows, output);
 }
 
 }  // namespace nearcut

@@ -8,8 +8,8 @@
 
 namespace nearcut {
 
-/// The statistics that need a fixed amount of mergeable state per cell. `slope` and `correlation`
-/// relate the values to a covariate.
+/// The statistics that need a fixed amount of mergeable state per cell. Those from `slope` to
+/// `slope_error` relate the values to a covariate.
 enum class Moment : std::uint8_t {
   count,
   sum,
@@ -20,7 +20,13 @@ enum class Moment : std::uint8_t {
   standard_deviation,
   total_weight,
   slope,
-  correlation
+  correlation,
+  intercept,
+  /// The standard error of a least-squares slope, with n - 2 degrees of freedom.
+  slope_error,
+  /// SampleProperties::time of the first sample that has the extreme value.
+  time_of_min,
+  time_of_max
 };
 
 /// Running statistics of one variable for each cell of a block of rows. This is a view: its arrays
@@ -44,6 +50,11 @@ struct MomentAccumulator {
   std::span<double> covariate_means;
   std::span<double> squared_covariate_deviations;
   std::span<double> deviation_products;
+  /// Of the least-squares line. Subtracting the explained part from `squared_deviations` would lose
+  /// half of the digits of a close fit.
+  std::span<double> squared_residuals;
+  std::span<double> times_of_minima;
+  std::span<double> times_of_maxima;
 };
 
 /// The weights and covariates of the cells of a column, for accumulators that use them.
@@ -54,6 +65,22 @@ struct SampleProperties {
   double covariate = 0;
   /// If set, replaces `covariate`, and has the layout of the column.
   const double* covariates = nullptr;
+  double time = 0;
+};
+
+/// The moments of a set of samples without covariates.
+struct SampleTotal {
+  std::int32_t count = 0;
+  /// Is positive.
+  double weight = 0;
+  /// The weighted sum.
+  double sum = 0;
+  double mean = 0;
+  double squared_deviations = 0;
+  double minimum = 0;
+  double maximum = 0;
+  /// `mean` is then exact.
+  bool has_equal_samples = false;
 };
 
 /// The least valid input for which a statistic is not missing.
@@ -91,6 +118,10 @@ void accumulate_moments(const MomentAccumulator& accumulator, IndexRange rows, c
 void accumulate_row_total(const MomentAccumulator& accumulator, std::int64_t row_index,
                           std::span<const double> values, const std::uint64_t* validity,
                           const SampleProperties& properties);
+
+/// Adds `total` to cell `index` of the arrays, which have no moment with a covariate.
+void accumulate_total(const MomentAccumulator& accumulator, std::int64_t index,
+                      const SampleTotal& total);
 
 /// Adds the samples of `right` to `left`. Both have the same shape and moments. Where one has no
 /// sample, the result has the bits of the other.

@@ -39,7 +39,7 @@ void select_in_cell_ranges(std::span<const double> values, const double* minima,
                            const double* maxima, std::uint64_t* selection) {
   for (std::size_t first = 0; first < values.size(); first += kCellsPerValidityWord) {
     *selection++ = compute_bitmap_word(kDoubles, [&](std::int64_t cell) HWY_ATTR {
-      const DoubleVector samples = hn::Load(kDoubles, &values[first + cell]);
+      const DoubleVector samples = hn::LoadU(kDoubles, &values[first + cell]);
       return hn::And(hn::Ge(samples, hn::LoadU(kDoubles, minima + first + cell)),
                      hn::Le(samples, hn::LoadU(kDoubles, maxima + first + cell)));
     });

@@ -19,7 +19,7 @@ void extend_cell_ranges(std::span<const double> values, double* minima, double* 
 void compute_linear_bins(std::span<const double> values, const double* scales,
                          const double* offsets, std::uint8_t* bins, std::uint64_t* selection);
 
-/// The bounds are inclusive and need no alignment.
+/// The bounds are inclusive. No array needs alignment.
 void select_in_cell_ranges(std::span<const double> values, const double* minima,
                            const double* maxima, std::uint64_t* selection);
 

@@ -5,6 +5,8 @@
 
 #include "base/text.h"
 #include "filters/common/variables.h"
+#include "grid/axis_kind.h"
+#include "grid/time_units.h"
 
 namespace nearcut {
 namespace {
@@ -29,7 +31,11 @@ constexpr MomentNames kMomentNames[] = {{"count", "sum"},
                                         {"std", "standard_deviation"},
                                         {"area", "sum"},
                                         {"trend", ""},
-                                        {"correlation", ""}};
+                                        {"correlation", ""},
+                                        {"intercept", ""},
+                                        {"trend_error", ""},
+                                        {"time_of_min", ""},
+                                        {"time_of_max", ""}};
 
 const MomentNames& get_names(Moment moment) {
   return kMomentNames[static_cast<std::size_t>(moment)];
@@ -53,14 +59,31 @@ std::optional<Statistic> parse_percentile(std::string name) {
   return Statistic{.name = name, .percentile = percentile};
 }
 
-Result<Statistic> parse_statistic(const std::string& name, ReducedDomain domain) {
+std::vector<Statistic> list_named_statistics(ReducedDomain domain) {
   using enum Moment;
+  if (domain == ReducedDomain::level) {
+    return {{"count", count}, {"integral", sum}, {"mean", mean},
+            {"min", min},     {"max", max},      {"thickness", total_weight}};
+  }
+  std::vector<Statistic> statistics;
+  const auto append_moments = [&](const std::vector<Moment>& moments) {
+    for (const Moment moment : moments) {
+      statistics.push_back({std::string(get_names(moment).query_name), moment});
+    }
+  };
+  append_moments({count, sum, mean, min, max, variance, standard_deviation});
+  append_moments(domain == ReducedDomain::time
+                     ? std::vector{slope, slope_error, time_of_min, time_of_max}
+                     : std::vector{total_weight});
+  return statistics;
+}
+
+Result<Statistic> parse_statistic(const std::string& name, ReducedDomain domain) {
   const bool is_time = domain == ReducedDomain::time;
   std::vector<std::string> valid_names;
-  for (const Moment moment :
-       {count, sum, mean, min, max, variance, standard_deviation, is_time ? slope : total_weight}) {
-    if (name == valid_names.emplace_back(get_names(moment).query_name)) {
-      return Statistic{name, moment};
+  for (const Statistic& statistic : list_named_statistics(domain)) {
+    if (name == valid_names.emplace_back(statistic.name)) {
+      return statistic;
     }
   }
   if (auto statistic = parse_percentile(name); statistic && is_time) {
@@ -70,6 +93,52 @@ Result<Statistic> parse_statistic(const std::string& name, ReducedDomain domain)
                     "unknown statistic '{:.80}'; valid statistics: {}{}", name,
                     join_names(valid_names),
                     is_time ? ", median, and percentiles from p0 to p100, such as p90" : "");
+}
+
+std::string multiply_units(const StreamVariable& source, const std::string& factor) {
+  const std::string units = get_text_attribute(source, "units");
+  if (units.empty() || units == "1") {
+    return factor;
+  }
+  return factor == "1" ? units : parenthesize_units(units) + " " + factor;
+}
+
+StreamVariable describe_slope(const StreamVariable& source, const Statistic& statistic,
+                              const StreamVariable* covariate) {
+  const std::string_view prefix =
+      statistic.moment == Moment::slope_error ? "standard error of the " : "";
+  if (covariate == nullptr) {
+    StreamVariable trend =
+        make_related_variable(source, statistic.name, fmt::format("{}linear trend", prefix),
+                              multiply_units(source, "year-1"));
+    trend.lineage.has_calendar_year = true;
+    return make_difference_variable(std::move(trend));
+  }
+  const std::string divisor = get_text_attribute(*covariate, "units");
+  StreamVariable slope =
+      make_related_variable(source, statistic.name, fmt::format("{}least-squares slope", prefix),
+                            divisor.empty() || divisor == "1"
+                                ? ""
+                                : multiply_units(source, parenthesize_units(divisor) + "-1"));
+  slope.attributes["long_name"] = get_text_attribute(slope, "long_name") + " on " + covariate->name;
+  slope.lineage.has_calendar_year |= covariate->lineage.has_calendar_year;
+  return make_difference_variable(std::move(slope));
+}
+
+/// Describes coordinates of the time axis, or of the axis that has replaced it.
+StreamVariable describe_time(const StreamVariable& source, const Statistic& statistic,
+                             const Grid& grid) {
+  const bool has_dates = has_kind(*grid.time, AxisKind::time);
+  StreamVariable variable = make_related_variable(
+      source, statistic.name,
+      fmt::format("{} of the {}", grid.time->name,
+                  statistic.moment == Moment::time_of_min ? "minimum" : "maximum"),
+      has_dates ? kTimeUnits : "1");
+  if (has_dates) {
+    variable.attributes["calendar"] = std::string(get_calendar_name(grid.calendar));
+    variable.output_type = DataType::float64;
+  }
+  return variable;
 }
 
 StreamVariable describe_quantity(const StreamVariable& source, const Statistic& statistic,
@@ -84,26 +153,26 @@ StreamVariable describe_quantity(const StreamVariable& source, const Statistic& 
     return percentile;
   }
   const std::string units = get_text_attribute(source, "units");
-  const auto multiply_units = [&](const std::string& factor) {
-    return units.empty() || units == "1" ? factor : parenthesize_units(units) + " " + factor;
-  };
   if (statistic.moment == Moment::sum && !reduction.weight_units.empty()) {
     StreamVariable integral =
         make_related_variable(source, statistic.name, reduction.axis_name + " integral");
-    integral.attributes["units"] = multiply_units(reduction.weight_units);
+    integral.attributes["units"] = multiply_units(source, reduction.weight_units);
     return integral;
   }
   StreamVariable variable = make_computed_variable(source);
   variable.name += "_" + statistic.name;
   switch (statistic.moment) {
     case Moment::total_weight:
-      return make_related_variable(source, statistic.name, "area of the valid cells",
+      return make_related_variable(source, statistic.name, statistic.name + " of the valid cells",
                                    reduction.weight_units);
     case Moment::slope:
-      variable =
-          make_related_variable(source, statistic.name, "linear trend", multiply_units("year-1"));
-      variable.lineage.has_calendar_year = true;
-      return make_difference_variable(std::move(variable));
+    case Moment::slope_error:
+      return describe_slope(source, statistic, reduction.covariate);
+    case Moment::intercept:
+      return make_related_variable(source, statistic.name, "least-squares intercept");
+    case Moment::time_of_min:
+    case Moment::time_of_max:
+      return describe_time(source, statistic, *reduction.grid);
     case Moment::correlation:
       return make_related_variable(source, statistic.name, "Pearson correlation", "1");
     case Moment::count:

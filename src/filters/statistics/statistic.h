@@ -20,11 +20,22 @@ struct Statistic {
   std::optional<double> percentile;
 
   [[nodiscard]] bool is_average() const {
-    return moment != Moment::count && moment != Moment::min && moment != Moment::max;
+    return moment != Moment::count && moment != Moment::min && moment != Moment::max && !is_time();
+  }
+  /// With weights, these depend on the size of the domain.
+  [[nodiscard]] bool is_integral() const {
+    return moment == Moment::sum || moment == Moment::total_weight;
+  }
+  [[nodiscard]] bool is_time() const {
+    return moment == Moment::time_of_min || moment == Moment::time_of_max;
+  }
+  /// Without another covariate, these are fitted against time.
+  [[nodiscard]] bool is_trend() const {
+    return moment == Moment::slope || moment == Moment::slope_error;
   }
 };
 
-enum class ReducedDomain : std::uint8_t { time, space };
+enum class ReducedDomain : std::uint8_t { time, space, level };
 
 /// Reads the member "statistics", which defaults to the mean, and drops repeated names. Records an
 /// error in `parameters` for an empty list or a name that `domain` lacks.
@@ -42,6 +53,10 @@ struct ReductionDescription {
   /// Both are empty if the weights are equal.
   std::string weight_name;
   std::string weight_units;
+  /// The variable against which lines are fitted. Null stands for time.
+  const StreamVariable* covariate = nullptr;
+  /// The input's grid, for the statistics that are times.
+  const Grid* grid = nullptr;
 };
 
 /// Returns the names, types and CF attributes of all statistics of the first of `sources`, then of

@@ -7,6 +7,19 @@
 #include "filters/statistics/percentile.h"
 
 namespace nearcut {
+namespace {
+
+/// Averaging differences keeps a constant exact.
+double compute_mean(std::span<const double> values) {
+  std::array<double, 4> sums{};
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    sums[index % sums.size()] += values[index] - values.front();
+  }
+  return values.front() +
+         (sums[0] + sums[1] + sums[2] + sums[3]) / static_cast<double>(values.size());
+}
+
+}  // namespace
 
 void HeatwaveThresholds::allocate_scratch(DataType type, std::int64_t row_count, std::int64_t width,
                                           Arena& arena) {
@@ -14,8 +27,8 @@ void HeatwaveThresholds::allocate_scratch(DataType type, std::int64_t row_count,
   row_count_ = row_count;
   width_ = width;
   samples_.allocate_samples(type, sample_count, row_count, width, arena);
-  thresholds_ =
-      arena.allocate_array<double>(get_day_count() * row_count * width + kCellsPerValidityWord);
+  thresholds_ = arena.allocate_array<double>(
+      settings_.get_field_count() * get_day_count() * row_count * width + kCellsPerValidityWord);
   window_values_ = arena.allocate_array<double>(sample_count);
   selection_scratch_ = arena.allocate_array<double>(2 * sample_count);
 }
@@ -36,7 +49,9 @@ void HeatwaveThresholds::add_baseline_rows(std::size_t range_index, std::int64_t
   }
   for (std::int64_t row = 0; is_last_range && row < row_count_; ++row) {
     for (std::int64_t x = 0; x < width_; ++x) {
-      smooth_percentiles(row, x);
+      for (std::size_t field = 0; field < settings_.get_field_count(); ++field) {
+        smooth_field(field, row, x);
+      }
     }
   }
 }
@@ -52,33 +67,38 @@ void HeatwaveThresholds::compute_block_percentiles(std::int64_t block_index) {
     samples_.visit_series(blocks.get_window_samples(block_index, days), row,
                           [&](std::int64_t x, std::span<double> series) {
                             for (std::int64_t day = days.begin; day < days.end; ++day) {
-                              get_row(day, row)[x] =
-                                  compute_window_percentile(series, windows[day]);
+                              const auto values = collect_window_values(series, windows[day]);
+                              if (values.empty()) {
+                                continue;
+                              }
+                              get_row(kThresholdField, day, row)[x] = compute_percentile(
+                                  values, settings_.percentile, selection_scratch_);
+                              if (settings_.has_climatology) {
+                                get_row(kClimatologyField, day, row)[x] = compute_mean(values);
+                              }
                             }
                           });
   }
 }
 
-double HeatwaveThresholds::compute_window_percentile(std::span<const double> series,
-                                                     IndexRange samples) {
+std::span<const double> HeatwaveThresholds::collect_window_values(std::span<const double> series,
+                                                                  IndexRange samples) {
   const std::int64_t end = std::min(samples.end, std::ssize(series));
   std::size_t value_count =
       copy_valid_values(series.first(end).subspan(samples.begin), window_values_.data());
   value_count +=
       copy_valid_values(series.first(samples.end - end), window_values_.data() + value_count);
-  return value_count == 0 ? kNan
-                          : compute_percentile(window_values_.first(value_count),
-                                               settings_.percentile, selection_scratch_);
+  return window_values_.first(value_count);
 }
 
-void HeatwaveThresholds::smooth_percentiles(std::int64_t row, std::int64_t x) {
+void HeatwaveThresholds::smooth_field(std::size_t field_index, std::int64_t row, std::int64_t x) {
   const std::int64_t day_count = get_day_count();
   // Three copies of the year let the smoothing window pass its ends.
   std::array<double, std::size_t{3} * kMaxCycleLength> years{};
-  double* percentiles = &years[day_count];
+  double* values = &years[day_count];
   for (std::int64_t day = 0; day < day_count; ++day) {
-    percentiles[day - day_count] = percentiles[day + day_count] = percentiles[day] =
-        get_row(day, row)[x];
+    values[day - day_count] = values[day + day_count] = values[day] =
+        get_row(field_index, day, row)[x];
   }
   // Averaging differences keeps a constant exact. A threshold that rounding had lowered would put
   // water at the freezing point into a permanent heatwave.
@@ -88,13 +108,13 @@ void HeatwaveThresholds::smooth_percentiles(std::int64_t row, std::int64_t x) {
   for (std::int64_t offset = -radius; offset <= radius; ++offset) {
 #pragma omp simd
     for (std::int64_t day = 0; day < day_count; ++day) {
-      const double difference = percentiles[day + offset] - percentiles[day];
+      const double difference = values[day + offset] - values[day];
       sums[day] += std::isnan(difference) ? 0.0 : difference;
       counts[day] += std::isnan(difference) ? 0.0 : 1.0;
     }
   }
   for (std::int64_t day = 0; day < day_count; ++day) {
-    get_row(day, row)[x] = percentiles[day] + sums[day] / counts[day];
+    get_row(field_index, day, row)[x] = values[day] + sums[day] / counts[day];
   }
 }
 

@@ -13,9 +13,16 @@ struct ThresholdSettings {
   /// Is odd.
   std::int64_t smoothing_days = 1;
   BaselineBlocks blocks;
+  bool has_climatology = false;
+
+  [[nodiscard]] std::size_t get_field_count() const { return has_climatology ? 2 : 1; }
 };
 
-/// A percentile of the baseline for each calendar day and each cell of a block of rows.
+/// The indices of the fields. The climatology is the mean of the values that give the percentile.
+inline constexpr std::size_t kThresholdField = 0;
+inline constexpr std::size_t kClimatologyField = 1;
+
+/// The fields of the baseline for each calendar day and each cell of a block of rows.
 class HeatwaveThresholds {
  public:
   explicit HeatwaveThresholds(const ThresholdSettings& settings) : settings_(settings) {}
@@ -29,17 +36,19 @@ class HeatwaveThresholds {
   void add_baseline_rows(std::size_t range_index, std::int64_t step, IndexRange rows,
                          const Column& column);
 
-  /// Returns the thresholds of one row, with NaN for cells without one. The memory is readable up
+  /// Returns one row of a field, with NaN for cells without a value. The memory is readable up
   /// to the row stride.
-  [[nodiscard]] std::span<double> get_row(std::int64_t calendar_day, std::int64_t row) const {
-    return thresholds_.subspan((row * get_day_count() + calendar_day) * width_, width_);
+  [[nodiscard]] std::span<double> get_row(std::size_t field_index, std::int64_t calendar_day,
+                                          std::int64_t row) const {
+    return thresholds_.subspan(
+        ((field_index * row_count_ + row) * get_day_count() + calendar_day) * width_, width_);
   }
 
  private:
   [[nodiscard]] std::int64_t get_day_count() const { return settings_.blocks.get_day_count(); }
   void compute_block_percentiles(std::int64_t block_index);
-  double compute_window_percentile(std::span<const double> series, IndexRange samples);
-  void smooth_percentiles(std::int64_t row, std::int64_t x);
+  std::span<const double> collect_window_values(std::span<const double> series, IndexRange samples);
+  void smooth_field(std::size_t field_index, std::int64_t row, std::int64_t x);
 
   const ThresholdSettings& settings_;
   std::int64_t row_count_ = 0;

@@ -1,10 +1,12 @@
 #include "filters/time/periods.h"
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <numeric>
 #include <set>
 
+#include "base/text.h"
 #include "filters/time/time_axis.h"
 #include "grid/axis_kind.h"
 
@@ -14,6 +16,7 @@ namespace {
 constexpr int kMonthsPerYear = 12;
 /// A leap year in every calendar that has them.
 constexpr int kLongestYear = 2000;
+constexpr int kMaxPeriodDayCount = 183;
 constexpr std::int64_t kMaxEmptyPeriodCount = 100000;
 
 std::int64_t divide_rounding_down(std::int64_t dividend, std::int64_t divisor) {
@@ -38,14 +41,19 @@ int count_days_from_longest_year(Calendar calendar, const DateTime& date) {
       (to_time_value(calendar, date) - to_time_value(calendar, {kLongestYear})) / kSecondsPerDay);
 }
 
-/// `names` are in the order of PeriodUnit.
-std::optional<PeriodUnit> read_unit(JsonObjectReader& parameters, std::string_view key,
-                                    const std::vector<std::string>& names) {
-  const auto name = parameters.get_choice(key, names);
-  if (!name) {
+std::int64_t count_year_parts(Calendar calendar, int day_count) {
+  return divide_rounding_up(static_cast<std::int64_t>(get_mean_days_per_year(calendar)), day_count);
+}
+
+/// Parses a text such as "8 days".
+std::optional<PeriodLength> parse_day_count(std::string_view text) {
+  int day_count = 0;
+  const char* end = std::from_chars(text.data(), text.data() + text.size(), day_count).ptr;
+  const std::string_view word = trim_whitespace(text.substr(end - text.data()));
+  if (day_count < 1 || day_count > kMaxPeriodDayCount || (word != "days" && word != "day")) {
     return std::nullopt;
   }
-  return static_cast<PeriodUnit>(std::ranges::find(names, *name) - names.begin());
+  return PeriodLength(PeriodUnit::day, day_count);
 }
 
 /// `numbers` are phases, counted from 1.
@@ -79,7 +87,15 @@ Axis make_phase_axis(Calendar calendar, PeriodUnit unit, const std::vector<doubl
 
 }  // namespace
 
-std::int64_t get_period_number(Calendar calendar, PeriodUnit unit, double time_value) {
+std::int64_t get_period_number(Calendar calendar, PeriodLength length, double time_value) {
+  const auto [unit, day_count] = length;
+  if (day_count > 1) {
+    const int year = to_date_time(calendar, time_value).year;
+    const std::int64_t part_count = count_year_parts(calendar, day_count);
+    const auto day =
+        static_cast<std::int64_t>((time_value - to_time_value(calendar, {year})) / kSecondsPerDay);
+    return year * part_count + std::min(day / day_count, part_count - 1);
+  }
   if (unit == PeriodUnit::day) {
     return static_cast<std::int64_t>(std::floor(time_value / kSecondsPerDay));
   }
@@ -90,7 +106,14 @@ std::int64_t get_period_number(Calendar calendar, PeriodUnit unit, double time_v
       span.month_count);
 }
 
-double get_period_start(Calendar calendar, PeriodUnit unit, std::int64_t period_number) {
+double get_period_start(Calendar calendar, PeriodLength length, std::int64_t period_number) {
+  const auto [unit, day_count] = length;
+  if (day_count > 1) {
+    const std::int64_t part_count = count_year_parts(calendar, day_count);
+    return to_time_value(calendar,
+                         {static_cast<int>(divide_rounding_down(period_number, part_count))}) +
+           static_cast<double>(wrap_index(period_number, part_count) * day_count) * kSecondsPerDay;
+  }
   if (unit == PeriodUnit::day) {
     return static_cast<double>(period_number) * kSecondsPerDay;
   }
@@ -137,12 +160,35 @@ std::optional<PeriodUnit> find_period_unit(Calendar calendar, double seconds) {
   return std::nullopt;
 }
 
-std::optional<PeriodUnit> read_resample_unit(JsonObjectReader& parameters) {
-  return read_unit(parameters, "resample", {"day", "month", "season", "year"});
+std::optional<PeriodLength> read_resample_period(JsonObjectReader& parameters) {
+  // In the order of PeriodUnit.
+  const std::vector<std::string> names = {"day", "month", "season", "year"};
+  const auto text = parameters.get_optional<std::string>("resample");
+  if (!text) {
+    return std::nullopt;
+  }
+  const std::string name = to_lower_case(trim_whitespace(*text));
+  if (const auto index = find_name(names, name)) {
+    return static_cast<PeriodUnit>(*index);
+  }
+  const std::optional<PeriodLength> length = parse_day_count(name);
+  if (!length) {
+    parameters.record_error(
+        fmt::format("unknown resample '{:.80}'; valid choices: {}, 8 days; any number of days up "
+                    "to {} is valid",
+                    *text, join_names(names), kMaxPeriodDayCount));
+  }
+  return length;
 }
 
 std::optional<PeriodUnit> read_group_unit(JsonObjectReader& parameters) {
-  return read_unit(parameters, "group_by", {"calendar_day", "month", "season", "none"});
+  // In the order of PeriodUnit.
+  const std::vector<std::string> names = {"calendar_day", "month", "season", "none"};
+  const auto name = parameters.get_choice("group_by", names);
+  if (!name) {
+    return std::nullopt;
+  }
+  return static_cast<PeriodUnit>(std::ranges::find(names, *name) - names.begin());
 }
 
 TimeGroups::TimeGroups(std::vector<std::int32_t> group_by_step, std::int64_t group_count)
@@ -186,10 +232,10 @@ std::vector<Boundary> TimeGroups::map_step_boundaries(
              : std::vector(get_group_count(), Boundary::none);
 }
 
-Result<GroupedTime> group_by_period(const Grid& grid, PeriodUnit unit) {
+Result<GroupedTime> group_by_period(const Grid& grid, PeriodLength length) {
   std::vector<std::int64_t> periods(grid.time->size());
   for (std::int64_t step = 0; step < grid.time->size(); ++step) {
-    periods[step] = get_period_number(grid.calendar, unit, get_step_midpoint(*grid.time, step));
+    periods[step] = get_period_number(grid.calendar, length, get_step_midpoint(*grid.time, step));
   }
   const auto [first, last] = std::ranges::minmax(periods);
   if (last - first >= grid.time->size() + kMaxEmptyPeriodCount) {
@@ -200,8 +246,14 @@ Result<GroupedTime> group_by_period(const Grid& grid, PeriodUnit unit) {
   }
   Axis axis{.name = "time", .attributes = grid.time->attributes};
   for (std::int64_t period = first; period <= last; ++period) {
-    axis.lower_bounds.push_back(get_period_start(grid.calendar, unit, period));
-    axis.upper_bounds.push_back(get_period_start(grid.calendar, unit, period + 1));
+    axis.lower_bounds.push_back(get_period_start(grid.calendar, length, period));
+    axis.upper_bounds.push_back(get_period_start(grid.calendar, length, period + 1));
+    if (axis.upper_bounds.back() <= axis.lower_bounds.back()) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "'resample' cannot divide the year of the calendar reform into periods of {} days",
+          length.day_count);
+    }
   }
   axis.values = axis.lower_bounds;
   std::vector<std::int32_t> group_by_step;

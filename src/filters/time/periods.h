@@ -14,12 +14,24 @@ namespace nearcut {
 /// Seasons start in December, March, June and September.
 enum class PeriodUnit : std::uint8_t { day, month, season, year };
 
+/// A unit, or several days. Periods of several days start anew on 1 January. Every year has as many
+/// as the calendar's shortest year needs, and the last one ends with the year.
+struct PeriodLength {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  PeriodLength(PeriodUnit period_unit, int count = 1) : unit(period_unit), day_count(count) {}
+
+  PeriodUnit unit;
+  /// Is 1 unless `unit` is the day.
+  int day_count;
+};
+
 inline constexpr int kMaxCycleLength = 366;
 
 /// Returns the number of the period that holds `time_value`. Consecutive periods have consecutive
 /// numbers.
-[[nodiscard]] std::int64_t get_period_number(Calendar calendar, PeriodUnit unit, double time_value);
-[[nodiscard]] double get_period_start(Calendar calendar, PeriodUnit unit,
+[[nodiscard]] std::int64_t get_period_number(Calendar calendar, PeriodLength length,
+                                             double time_value);
+[[nodiscard]] double get_period_start(Calendar calendar, PeriodLength length,
                                       std::int64_t period_number);
 
 /// Returns the number of periods in the calendar's longest year.
@@ -36,7 +48,7 @@ inline constexpr int kMaxCycleLength = 366;
 [[nodiscard]] std::optional<PeriodUnit> find_period_unit(Calendar calendar, double seconds);
 
 /// Reads the member "resample".
-[[nodiscard]] std::optional<PeriodUnit> read_resample_unit(JsonObjectReader& parameters);
+[[nodiscard]] std::optional<PeriodLength> read_resample_period(JsonObjectReader& parameters);
 /// Reads the member "group_by". "none" is PeriodUnit::year, which has a single phase.
 [[nodiscard]] std::optional<PeriodUnit> read_group_unit(JsonObjectReader& parameters);
 
@@ -80,7 +92,7 @@ struct GroupedTime {
 };
 
 /// Has a group for every period from that of the first step to that of the last.
-[[nodiscard]] Result<GroupedTime> group_by_period(const Grid& grid, PeriodUnit unit);
+[[nodiscard]] Result<GroupedTime> group_by_period(const Grid& grid, PeriodLength length);
 
 /// Has a group for every phase that occurs. `unit` is not PeriodUnit::year.
 [[nodiscard]] GroupedTime group_by_phase(const Grid& grid, PeriodUnit unit);

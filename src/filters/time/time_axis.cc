@@ -97,6 +97,35 @@ Result<std::vector<double>> compute_step_durations(const FilterArguments& argume
   return durations;
 }
 
+Result<std::vector<std::int64_t>> compute_step_positions(const FilterArguments& arguments,
+                                                         std::int64_t max_distance,
+                                                         std::string_view user) {
+  const Grid& grid = arguments.input_schema.grid;
+  NEARCUT_RETURN_IF_ERROR(check_time_axis(grid, user));
+  const Cadence cadence(arguments);
+  NEARCUT_RETURN_IF_ERROR(cadence.check_periods(user));
+  std::vector<std::int64_t> positions = {0};
+  for (std::int64_t step = 1; step < grid.time->size(); ++step) {
+    positions.push_back(positions.back() +
+                        std::min(cadence.count_intervals_before(step), max_distance));
+  }
+  return positions;
+}
+
+void join_short_segments(std::int64_t halo_step_count, std::vector<Boundary>& boundaries) {
+  std::int64_t previous_step = 0;
+  Boundary strongest = Boundary::none;
+  for (std::int64_t step = 1; step < std::ssize(boundaries); ++step) {
+    if (boundaries[step] >= Boundary::segment) {
+      strongest = std::max(strongest, std::exchange(boundaries[step], Boundary::chunk));
+      if (step - previous_step >= 4 * halo_step_count) {
+        boundaries[step] = std::exchange(strongest, Boundary::none);
+        previous_step = step;
+      }
+    }
+  }
+}
+
 std::optional<DateBounds> read_date_bounds(JsonObjectReader& reader, std::string_view key) {
   const Json* member = reader.find_member(key);
   if (member == nullptr) {

@@ -24,6 +24,14 @@ namespace nearcut {
 /// Returns the duration of each input step in days, as docs/reference/time-analysis.md defines it.
 [[nodiscard]] Result<std::vector<double>> compute_step_durations(const FilterArguments& arguments);
 
+/// Returns the index of each input step on an axis that also has the absent steps, with gaps
+/// shortened to `max_distance`. `user` is a phrase such as "filter 'rolling_mean'".
+[[nodiscard]] Result<std::vector<std::int64_t>> compute_step_positions(
+    const FilterArguments& arguments, std::int64_t max_distance, std::string_view user);
+
+/// Joins segments until `halo_step_count` is at most a quarter of a task's own steps.
+void join_short_segments(std::int64_t halo_step_count, std::vector<Boundary>& boundaries);
+
 /// Reads a date or a pair of dates. A year may be written as a number.
 [[nodiscard]] std::optional<DateBounds> read_date_bounds(JsonObjectReader& reader,
                                                          std::string_view key);

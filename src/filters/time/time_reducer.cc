@@ -4,9 +4,9 @@
 #include <cmath>
 #include <map>
 
-#include "filters/common/column_kernels.h"
 #include "filters/common/output_buffer.h"
 #include "filters/statistics/moment_partial.h"
+#include "filters/statistics/paired_samples.h"
 #include "filters/statistics/percentile.h"
 #include "filters/statistics/radix_selector.h"
 #include "filters/statistics/sample_store.h"
@@ -63,7 +63,8 @@ PercentileMethod choose_percentile_method(const Schema& input, const TimeReducti
 /// steps, which do not depend on the query's other periods. A climatology counts from its first
 /// step.
 std::vector<double> compute_trend_years(const Grid& grid, const TimeReduction& reduction) {
-  if (std::ranges::count(reduction.statistics, Moment::slope, &Statistic::moment) == 0) {
+  if (reduction.covariate_index ||
+      std::ranges::none_of(reduction.statistics, &Statistic::is_trend)) {
     return {};
   }
   const TimeGroups& groups = reduction.groups;
@@ -170,6 +171,10 @@ class TimeReducerPlan final : public TimeReductionPlan {
                       trend_years.empty() ? 0 : trend_years[step]});
     }
     form.add_list("step_properties", numbers);
+    if (std::ranges::any_of(reduction.statistics, &Statistic::is_time)) {
+      form.add_list("times",
+                    std::span(input_schema.grid.time->values).subspan(steps.begin, steps.size()));
+    }
   }
 
   MomentPartialLayout get_layout(const Region& region, std::int64_t group_count) const {
@@ -230,8 +235,8 @@ class TimeReducer final : public Filter {
     }
     output_buffer_.allocate_rows(buffered, arena);
     if (reduction_.covariate_index) {
-      covariates_ = arena.allocate_array<double>(get_max_buffer_cells(region_));
-      pair_validity_ = allocate_bitmap(region_, arena);
+      pairs_.allocate_scratch(
+          region_, plan_.input_schema.variables[*reduction_.covariate_index].is_uniform, arena);
     }
     if (!sample_stores_.empty()) {
       allocate_sample_stores(arena);
@@ -364,18 +369,13 @@ class TimeReducer final : public Filter {
     return std::max(reduction_.coverages[group].count, reduction_.coverages[group].weight);
   }
 
-  SampleProperties prepare_properties(const Buffer& input) {
-    SampleProperties properties;
+  SampleProperties prepare_properties(const Buffer& input) const {
+    SampleProperties properties{.time = plan_.input_schema.grid.time->values[input.time_index]};
     if (!reduction_.step_weights.empty()) {
       properties.weight = reduction_.step_weights[input.time_index];
     }
     if (!plan_.trend_years.empty()) {
       properties.covariate = plan_.trend_years[input.time_index];
-    }
-    if (reduction_.covariate_index) {
-      unpack_column(input.columns[*reduction_.covariate_index],
-                    covariates_.first(input.get_padded_cell_count()));
-      properties.covariates = covariates_.data();
     }
     return properties;
   }
@@ -383,14 +383,14 @@ class TimeReducer final : public Filter {
   void accumulate_buffer(const Buffer& input, std::int64_t group) {
     const SampleProperties properties = prepare_properties(input);
     for (std::size_t index = 0; index < accumulators_.size(); ++index) {
-      Column column = input.columns[reduction_.variable_indices[index]];
-      if (reduction_.covariate_index) {
-        intersect_bitmaps(column.validity, input.columns[*reduction_.covariate_index].validity,
-                          pair_validity_.first(get_word_count(input)));
-        column.validity = pair_validity_.data();
-      }
+      const Column& column = input.columns[reduction_.variable_indices[index]];
       const auto [accumulator, rows] = locate_slot(index, group, slot_, input.lat);
-      accumulate_moments(accumulator, rows, column, properties);
+      if (reduction_.covariate_index) {
+        pairs_.accumulate_pairs(accumulator, rows, column,
+                                input.columns[*reduction_.covariate_index], properties);
+      } else {
+        accumulate_moments(accumulator, rows, column, properties);
+      }
       if (!sample_stores_.empty()) {
         sample_stores_[index].store_rows(
             reduction_.groups.get_rank(input.time_index) - get_first_rank(),
@@ -494,8 +494,7 @@ class TimeReducer final : public Filter {
   /// The span that is being accumulated, if any, and its slot.
   const LeafSpan* span_ = nullptr;
   std::int32_t slot_ = SubtreeSlots::kGroupSlot;
-  std::span<double> covariates_;
-  std::span<std::uint64_t> pair_validity_;
+  PairedSamples pairs_;
   std::vector<SampleStore> sample_stores_;
   std::span<double> selection_scratch_;
   std::map<std::size_t, RadixSelector> selectors_by_column_;

@@ -19,16 +19,32 @@ export const BUILTIN_FILTERS = {
   },
   reduce_time: {
     statistics: { type: "names", hint: "mean, std, max", initial: "mean", isVariadic: true },
-    resample: { type: "text", choices: ["day", "month", "season", "year"] },
+    resample: { type: "text", choices: ["day", "month", "season", "year", "8 days"] },
     group_by: { type: "text", isAdvanced: true, choices: ["calendar_day", "month", "season", "none"] },
     weights: { type: "text", isAdvanced: true, choices: ["equal", "duration"] },
     min_count: { type: "number", isAdvanced: true },
     min_valid_fraction: { type: "number", isAdvanced: true },
   },
   reduce_space: {
-    statistics: { type: "names", hint: "mean, std, max", initial: "mean", isVariadic: true },
     axes: { type: "names", hint: "lat, lon" },
+    statistics: { type: "names", hint: "mean, std, max", initial: "mean", isVariadic: true },
     weights: { type: "text", isAdvanced: true, choices: ["area", "equal"] },
+  },
+  reduce_regions: {
+    geometry: { type: "object", hint: "GeoJSON", isWide: true },
+    label: { type: "text", hint: "name" },
+    statistics: { type: "names", hint: "mean, std, max", initial: "mean", isVariadic: true },
+    weights: { type: "text", isAdvanced: true, choices: ["area", "equal"] },
+    long_edges: { type: "text", isAdvanced: true, choices: ["wrap", "straight"] },
+  },
+  reduce_levels: {
+    statistics: { type: "names", hint: "integral, mean", initial: "mean", isVariadic: true },
+    range: { type: "numbers", hint: "0, 700" },
+  },
+  find_level: {
+    variable: { type: "text" },
+    threshold: { type: "number" },
+    reference_level: { type: "number", hint: "10" },
   },
   anomaly: {
     group_by: { type: "text", choices: ["calendar_day", "month", "season", "none"] },
@@ -40,14 +56,22 @@ export const BUILTIN_FILTERS = {
     center: { type: "json", choices: ["true", "false"] },
     min_count: { type: "number", isAdvanced: true },
   },
+  rolling_sum: {
+    window: { type: "number", initial: "5" },
+    center: { type: "json", choices: ["true", "false"] },
+    min_count: { type: "number", isAdvanced: true },
+  },
   marine_heatwave: {
     variable: { type: "text", isAdvanced: true },
+    outputs: { type: "names", hint: "flag, intensity" },
     percentile: { type: "number" },
     window_days: { type: "number", isAdvanced: true },
     smoothing_days: { type: "number", isAdvanced: true },
     min_duration_days: { type: "number", isAdvanced: true },
     max_gap_days: { type: "number", isAdvanced: true },
     max_missing_days: { type: "number", isAdvanced: true },
+    threshold: { type: "text", isAdvanced: true },
+    climatology: { type: "text", isAdvanced: true },
     baseline: { type: "names", hint: "1991, 2020" },
   },
   derive: {
@@ -65,7 +89,7 @@ export const BUILTIN_FILTERS = {
   },
   gradient: {
     variables: { type: "names", hint: "a, b, …", isVariadic: true },
-    outputs: { type: "text", choices: ["gradient", "input", "both"] },
+    outputs: { type: "text", choices: ["gradient", "components", "input", "both"] },
   },
   stride: {
     time: { type: "number" },
@@ -113,7 +137,18 @@ export const BUILTIN_FILTERS = {
   correlation: {
     other: { type: "text", hint: "DATASET:VARIABLE" },
     variable: { type: "text" },
-    resample: { type: "text", choices: ["day", "month", "season", "year"] },
+    lags: { type: "numbers", hint: "0, 30, 90" },
+    resample: { type: "text", choices: ["day", "month", "season", "year", "8 days"] },
+    group_by: { type: "text", isAdvanced: true, choices: ["calendar_day", "month", "season", "none"] },
+    weights: { type: "text", isAdvanced: true, choices: ["equal", "duration"] },
+    min_count: { type: "number", isAdvanced: true },
+    min_valid_fraction: { type: "number", isAdvanced: true },
+  },
+  regression: {
+    other: { type: "text", hint: "DATASET:VARIABLE" },
+    variable: { type: "text" },
+    lags: { type: "numbers", hint: "0, 30, 90" },
+    resample: { type: "text", choices: ["day", "month", "season", "year", "8 days"] },
     group_by: { type: "text", isAdvanced: true, choices: ["calendar_day", "month", "season", "none"] },
     weights: { type: "text", isAdvanced: true, choices: ["equal", "duration"] },
     min_count: { type: "number", isAdvanced: true },

@@ -6,6 +6,7 @@
 
 #include "filters/common/gather.h"
 #include "filters/registry.h"
+#include "filters/vertical/level_sweep.h"
 #include "grid/coordinates.h"
 
 namespace nearcut {
@@ -36,10 +37,7 @@ struct LevelsParameters {
 FilterPlanResult create_levels_plan(const LevelsParameters& parameters,
                                     const FilterArguments& arguments) {
   Schema schema = arguments.input_schema;
-  if (!schema.grid.level->is_dimension || schema.grid.level->name != "level") {
-    return make_error(ErrorCode::invalid_argument,
-                      "filter 'levels': the input has no dimension 'level'");
-  }
+  NEARCUT_RETURN_IF_ERROR(check_level_axis(schema.grid, "levels"));
   std::set<std::int64_t> distinct_indices;
   for (const double value : parameters.values) {
     NEARCUT_ASSIGN_OR_RETURN(const auto index,

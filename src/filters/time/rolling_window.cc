@@ -1,6 +1,7 @@
-// The filter `rolling_mean`. The time axis is divided into blocks as long as the window, so each
-// window is a suffix of one block and a prefix of the next. The cost per value does not depend on
-// the window, and since nothing is subtracted, the bits do not depend on where a region starts.
+// The filters `rolling_mean` and `rolling_sum`. The time axis is divided into blocks as long as the
+// window, so each window is a suffix of one block and a prefix of the next. The cost per value does
+// not depend on the window, and since nothing is subtracted, the bits do not depend on where a
+// region starts.
 
 #include <algorithm>
 
@@ -14,6 +15,8 @@ namespace nearcut {
 namespace {
 
 struct RollingWindow {
+  /// The mean or the sum, which have the same state.
+  Moment moment = Moment::mean;
   std::int64_t length = 1;
   /// The number of steps in a window that follow its output step.
   std::int64_t lead = 0;
@@ -33,9 +36,9 @@ struct RollingWindow {
   }
 };
 
-class RollingMeanFilter final : public Filter {
+class RollingFilter final : public Filter {
  public:
-  RollingMeanFilter(const Schema& output_schema, const RollingWindow& window)
+  RollingFilter(const Schema& output_schema, const RollingWindow& window)
       : window_(window),
         output_buffer_(output_schema),
         variables_(output_schema.variables.size()) {}
@@ -131,7 +134,7 @@ class RollingMeanFilter final : public Filter {
     ++next_output_step_;
     return for_each_buffer(plane, [&](std::int64_t time_index, IndexRange lat) {
       for (std::size_t index = 0; index < totals_.size(); ++index) {
-        write_moment(totals_[index], Moment::mean, get_plane_rows(region_, 0, lat),
+        write_moment(totals_[index], window_.moment, get_plane_rows(region_, 0, lat),
                      output_buffer_.get_column(index),
                      {.count = static_cast<double>(window_.min_count)});
       }
@@ -149,9 +152,9 @@ class RollingMeanFilter final : public Filter {
   std::vector<MomentAccumulator> totals_;
 };
 
-class RollingMeanPlan final : public FilterPlan {
+class RollingPlan final : public FilterPlan {
  public:
-  RollingMeanPlan(Schema output_schema, RollingWindow window)
+  RollingPlan(Schema output_schema, RollingWindow window)
       : FilterPlan(std::move(output_schema)), window_(std::move(window)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
@@ -161,7 +164,7 @@ class RollingMeanPlan final : public FilterPlan {
   }
 
   std::unique_ptr<Filter> create_filter() const override {
-    return std::make_unique<RollingMeanFilter>(get_output_schema(), window_);
+    return std::make_unique<RollingFilter>(get_output_schema(), window_);
   }
 
   double get_nanoseconds_per_input_cell() const override {
@@ -172,80 +175,74 @@ class RollingMeanPlan final : public FilterPlan {
   RollingWindow window_;
 };
 
-/// Joins segments until a task's halo is at most a quarter of its own steps.
-void join_short_segments(std::int64_t window_length, std::vector<Boundary>& boundaries) {
-  std::int64_t previous_step = 0;
-  Boundary strongest = Boundary::none;
-  for (std::int64_t step = 1; step < std::ssize(boundaries); ++step) {
-    if (boundaries[step] >= Boundary::segment) {
-      strongest = std::max(strongest, std::exchange(boundaries[step], Boundary::chunk));
-      if (step - previous_step >= 4 * (window_length - 1)) {
-        boundaries[step] = std::exchange(strongest, Boundary::none);
-        previous_step = step;
-      }
-    }
-  }
-}
-
 struct RollingParameters {
+  Moment moment = Moment::mean;
   std::int64_t length = 0;
   std::int64_t min_count = 0;
   bool is_centred = true;
+
+  [[nodiscard]] std::string_view get_method_name() const {
+    return moment == Moment::mean ? "mean" : "sum";
+  }
 };
 
-Status bind_rolling_mean(const RollingParameters& parameters, Schema& schema) {
+Status bind_rolling_window(const RollingParameters& parameters, Schema& schema) {
   for (StreamVariable& variable : schema.variables) {
     variable = make_averaged_variable(variable);
+    if (parameters.moment == Moment::sum) {
+      variable.packed_origins.clear();
+    }
     append_cell_method(
-        variable, fmt::format("time: mean ({} window of {} steps)",
+        variable, fmt::format("time: {} ({} window of {} steps)", parameters.get_method_name(),
                               parameters.is_centred ? "centred" : "trailing", parameters.length));
   }
   return {};
 }
 
-FilterPlanResult create_rolling_mean_plan(const RollingParameters& parameters,
-                                          const FilterArguments& arguments) {
-  Schema schema = arguments.input_schema;
-  NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'rolling_mean'"));
+FilterPlanResult create_rolling_plan(const RollingParameters& parameters,
+                                     const FilterArguments& arguments) {
   constexpr std::int64_t kMaxAbsentStepCount = 100000;
-  const Cadence cadence(arguments);
-  NEARCUT_RETURN_IF_ERROR(cadence.check_periods("filter 'rolling_mean'"));
-  const std::int64_t step_count = schema.grid.time->size();
-  RollingWindow window{.length = parameters.length, .positions = {0}};
-  const auto max_distance =
-      std::clamp<std::int64_t>(window.length, 1, step_count + kMaxAbsentStepCount);
-  for (std::int64_t step = 1; step < step_count; ++step) {
-    window.positions.push_back(window.positions.back() +
-                               std::min(cadence.count_intervals_before(step), max_distance));
-  }
-  if (const std::int64_t max_length =
-          std::min(window.positions.back() + 1, step_count + kMaxAbsentStepCount);
+  Schema schema = arguments.input_schema;
+  const std::string user = fmt::format("filter 'rolling_{}'", parameters.get_method_name());
+  const std::int64_t max_step_count = schema.grid.time->size() + kMaxAbsentStepCount;
+  RollingWindow window{.moment = parameters.moment, .length = parameters.length};
+  NEARCUT_ASSIGN_OR_RETURN(
+      window.positions,
+      compute_step_positions(arguments, std::clamp<std::int64_t>(window.length, 1, max_step_count),
+                             user));
+  if (const std::int64_t max_length = std::min(window.positions.back() + 1, max_step_count);
       window.length < 1 || window.length > max_length) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        "filter 'rolling_mean': 'window' is {}; expected 1 to {}, the number of time steps",
-        window.length, max_length);
+    return make_error(ErrorCode::invalid_argument,
+                      "{}: 'window' is {}; expected 1 to {}, the number of time steps", user,
+                      window.length, max_length);
   }
   window.min_count = parameters.min_count;
   window.lead = parameters.is_centred ? (window.length - 1) / 2 : 0;
-  NEARCUT_RETURN_IF_ERROR(bind_rolling_mean(parameters, schema));
-  join_short_segments(window.length, schema.time_boundaries);
+  NEARCUT_RETURN_IF_ERROR(bind_rolling_window(parameters, schema));
+  join_short_segments(window.length - 1, schema.time_boundaries);
   arguments.normal_form.add_values("window", window.length, window.lead, window.min_count);
   arguments.selection_form.add_list("positions", window.positions);
-  return std::make_unique<RollingMeanPlan>(std::move(schema), std::move(window));
+  return std::make_unique<RollingPlan>(std::move(schema), std::move(window));
 }
 
-LogicalFilter parse_rolling_mean(JsonObjectReader& reader) {
+template <Moment kMoment>
+LogicalFilter parse_rolling_window(JsonObjectReader& reader) {
   const auto length = reader.get_required<std::int64_t>("window");
   const RollingParameters parameters{
-      length, reader.get_in_range<std::int64_t>("min_count", 1, length).value_or(length),
+      kMoment, length, reader.get_in_range<std::int64_t>("min_count", 1, length).value_or(length),
       reader.get_optional<bool>("center").value_or(true)};
-  return make_logical_filter({.traits = {.averages_values = true}}, parameters,
-                             create_rolling_mean_plan, bind_rolling_mean);
+  return make_logical_filter({.traits = {.averages_values = true}}, parameters, create_rolling_plan,
+                             bind_rolling_window);
 }
 
 }  // namespace
 
-FilterDefinition define_rolling_mean_filter() { return {"rolling_mean", parse_rolling_mean}; }
+FilterDefinition define_rolling_mean_filter() {
+  return {"rolling_mean", parse_rolling_window<Moment::mean>};
+}
+
+FilterDefinition define_rolling_sum_filter() {
+  return {"rolling_sum", parse_rolling_window<Moment::sum>};
+}
 
 }  // namespace nearcut

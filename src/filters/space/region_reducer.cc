@@ -1,0 +1,232 @@
+#include "filters/space/region_reducer.h"
+
+#include <algorithm>
+#include <map>
+
+#include "filters/common/output_buffer.h"
+#include "filters/space/span_moments.h"
+#include "filters/statistics/moment_partial.h"
+
+namespace nearcut {
+namespace {
+
+MomentPartialLayout get_layout(const RegionReduction& reduction, const Region& output_region) {
+  return {reduction.variable_count, reduction.moments, reduction.weights.is_area,
+          output_region.time.size(), output_region.lon.size()};
+}
+
+/// Accepts any parts of a time step in turn, such as its tiles.
+class RegionReducer final : public Filter {
+ public:
+  RegionReducer(const Schema& output_schema, const RegionReduction& reduction)
+      : reduction_(reduction), output_buffer_(output_schema) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    region_ = output_region;
+    partial_ = arena.allocate_array<std::byte>(get_layout(reduction_, region_).measure_bytes());
+    lanes_ = arena.allocate_array<LaneMoments>(region_.lon.size() * reduction_.variable_count);
+    is_pending_ = arena.allocate_array<bool>(region_.lon.size());
+    pending_offsets_ = arena.allocate_array<std::int32_t>(region_.lon.size());
+    output_buffer_.allocate_rows(region_, arena);
+  }
+
+  Status init(const Region&) override {
+    accumulators_ = get_layout(reduction_, region_).view_accumulators(partial_);
+    std::ranges::for_each(accumulators_, reset_moments);
+    std::ranges::fill(is_pending_, false);
+    pending_count_ = 0;
+    return {};
+  }
+
+  Status process(std::size_t, const Buffer& input, BufferSink&) override {
+    if (input.time_index != pending_time_index_) {
+      add_pending_lanes();
+      pending_time_index_ = input.time_index;
+    }
+    const CellWeights& cell_weights = reduction_.weights;
+    const SpanWeights weights{cell_weights.lat.data(),
+                              cell_weights.get_row_factors(input, input.lat.begin),
+                              cell_weights.area_column ? input.get_row_stride() : 0};
+    for (std::int64_t index = region_.lon.begin; index < region_.lon.end; ++index) {
+      const RegionCells::Extent& extent = reduction_.cells.get_extent(index);
+      if (extent.first_row < input.lat.end && input.lat.begin < extent.end_row &&
+          extent.first_column < input.lon.end && input.lon.begin < extent.end_column) {
+        accumulate_region(input, index, weights);
+      }
+    }
+    return {};
+  }
+
+  Status finalize(BufferSink& output) override {
+    add_pending_lanes();
+    return for_each_buffer(region_, [&](std::int64_t time_index, IndexRange lat) {
+      std::size_t column_index = 0;
+      for (const MomentAccumulator& accumulator : accumulators_) {
+        for (const Moment moment : reduction_.moments) {
+          write_moment(accumulator, moment, shift_range(lat, time_index - region_.time.begin),
+                       output_buffer_.get_column(column_index++));
+        }
+      }
+      return output_buffer_.write_rows(time_index, lat, output);
+    });
+  }
+
+  MutableByteSpan get_partial() override {
+    add_pending_lanes();
+    return partial_;
+  }
+
+ private:
+  std::span<LaneMoments> get_lanes(std::int64_t offset) const {
+    return lanes_.subspan(offset * reduction_.variable_count, reduction_.variable_count);
+  }
+
+  void accumulate_region(const Buffer& input, std::int64_t region_index,
+                         const SpanWeights& weights) {
+    const std::int64_t offset = region_index - region_.lon.begin;
+    const std::span<LaneMoments> lanes = get_lanes(offset);
+    if (!std::exchange(is_pending_[offset], true)) {
+      pending_offsets_[pending_count_++] = static_cast<std::int32_t>(offset);
+      std::ranges::for_each(lanes, reset_lanes);
+    }
+    const std::span<const RowSpan> spans =
+        reduction_.cells.find_spans(region_index, input.lat.begin);
+    for (std::size_t index = 0; index < lanes.size(); ++index) {
+      accumulate_spans(input, input.columns[index], spans, weights,
+                       !accumulators_[index].running_means.empty(), lanes[index]);
+    }
+  }
+
+  void add_pending_lanes() {
+    for (const std::int32_t offset : pending_offsets_.first(std::exchange(pending_count_, 0))) {
+      is_pending_[offset] = false;
+      for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+        const MomentAccumulator& accumulator = accumulators_[index];
+        if (const SampleTotal total = fold_lanes(get_lanes(offset)[index]); total.weight > 0) {
+          accumulate_total(
+              accumulator,
+              (pending_time_index_ - region_.time.begin) * accumulator.row_stride + offset, total);
+        }
+      }
+    }
+  }
+
+  const RegionReduction& reduction_;
+  OutputBuffer output_buffer_;
+  Region region_;
+  MutableByteSpan partial_;
+  std::vector<MomentAccumulator> accumulators_;
+  /// Only the lanes of pending regions are initialized. They hold cells of one time step.
+  std::span<LaneMoments> lanes_;
+  std::span<bool> is_pending_;
+  std::span<std::int32_t> pending_offsets_;
+  std::size_t pending_count_ = 0;
+  std::int64_t pending_time_index_ = 0;
+};
+
+/// Returns the first index of each tile, followed by the size of the axis.
+std::vector<std::int64_t> list_tile_edges(std::span<const Boundary> boundaries) {
+  std::vector<std::int64_t> edges = {0};
+  for (std::int64_t index = 1; index <= std::ssize(boundaries); ++index) {
+    if (index == std::ssize(boundaries) || boundaries[index] >= Boundary::segment) {
+      edges.push_back(index);
+    }
+  }
+  return edges;
+}
+
+/// Returns for each tile that has some of `spans` the smallest block that holds them.
+std::vector<Region> list_occupied_blocks(const Schema& input, std::span<const RowSpan> spans) {
+  const std::vector<std::int64_t> lat_edges = list_tile_edges(input.lat_boundaries);
+  const std::vector<std::int64_t> lon_edges = list_tile_edges(input.lon_boundaries);
+  std::map<std::pair<std::int64_t, std::int64_t>, std::optional<Region>> blocks_by_tile;
+  for (const auto [row, begin, end] : spans) {
+    const std::int64_t tile_end_row = *std::ranges::upper_bound(lat_edges, row);
+    for (auto edge = std::ranges::upper_bound(lon_edges, begin); edge[-1] < end; ++edge) {
+      std::optional<Region>& block = blocks_by_tile[{tile_end_row, *edge}];
+      block = extend_bounds(
+          block, {.lat = {row, row + 1}, .lon = intersect_ranges({begin, end}, {edge[-1], *edge})});
+    }
+  }
+  std::vector<Region> blocks;
+  blocks.reserve(blocks_by_tile.size());
+  for (const auto& [tile, block] : blocks_by_tile) {
+    blocks.push_back(block.value_or(Region()));
+  }
+  return blocks;
+}
+
+class RegionReducerPlan final : public FilterPlan {
+ public:
+  RegionReducerPlan(const Schema& input, Schema output_schema, RegionReduction reduction)
+      : FilterPlan(std::move(output_schema)),
+        reduction_(std::move(reduction)),
+        blocks_(list_occupied_blocks(input, reduction_.cells.get_all_spans())) {}
+
+  std::vector<Region> get_input_regions(const Region& output_region) const override {
+    std::vector<Region> regions = blocks_;
+    for (Region& region : regions) {
+      region.time = output_region.time;
+      region.level_index = output_region.level_index;
+    }
+    return regions;
+  }
+
+  std::unique_ptr<Filter> create_filter() const override {
+    return std::make_unique<RegionReducer>(get_output_schema(), reduction_);
+  }
+
+  double get_nanoseconds_per_input_cell() const override {
+    return 0.3 * static_cast<double>(reduction_.variable_count);
+  }
+
+  std::vector<ByteSpan> list_shared_tables() const override {
+    return {std::as_bytes(reduction_.cells.get_all_spans())};
+  }
+
+  MergeAxes get_merge_axes() const override { return {.lat = true, .lon = true}; }
+
+  std::size_t get_partial_bytes(const Region& output_region) const override {
+    return get_layout(reduction_, output_region).measure_bytes();
+  }
+
+  Status merge_partials(const Region& output_region, MutableByteSpan left,
+                        ByteSpan right) const override {
+    get_layout(reduction_, output_region).merge_partials(left, right);
+    return {};
+  }
+
+ private:
+  RegionReduction reduction_;
+  std::vector<Region> blocks_;
+};
+
+}  // namespace
+
+void RegionCells::append_region(std::span<const RowSpan> spans) {
+  spans_.insert(spans_.end(), spans.begin(), spans.end());
+  span_offsets_.push_back(spans_.size());
+  extents_.push_back(spans.empty() ? Extent()
+                                   : Extent{spans.front().row, spans.back().row + 1,
+                                            std::ranges::min(spans, {}, &RowSpan::begin).begin,
+                                            std::ranges::max(spans, {}, &RowSpan::end).end});
+}
+
+std::span<const RowSpan> RegionCells::find_spans(std::int64_t region_index,
+                                                 std::int64_t first_row) const {
+  const std::span spans(spans_.data() + span_offsets_[region_index],
+                        spans_.data() + span_offsets_[region_index + 1]);
+  return first_row <= extents_[region_index].first_row
+             ? spans
+             : std::span(std::ranges::lower_bound(spans, first_row, {}, &RowSpan::row),
+                         spans.end());
+}
+
+std::unique_ptr<FilterPlan> create_region_reducer_plan(const Schema& input_schema,
+                                                       Schema output_schema,
+                                                       RegionReduction reduction) {
+  return std::make_unique<RegionReducerPlan>(input_schema, std::move(output_schema),
+                                             std::move(reduction));
+}
+
+}  // namespace nearcut
