@@ -20,6 +20,7 @@ from nearcut.errors import JsonObject
 from nearcut.filter_function import FilterFunction, define_filter
 from nearcut.filter_methods import FilterMethods
 from nearcut.job import Job, submit_job
+from nearcut.named_inputs import convert_input
 from nearcut.output import OutputWriter, write_output
 from nearcut.progress import ProgressOption, open_progress_callback
 from nearcut.query_values import convert_to_json, omit_absent_values
@@ -72,6 +73,16 @@ class Query(FilterMethods):
         defined = function if isinstance(function, FilterFunction) else define_filter(function)
         members = defined.describe_call(parameters)
         return self.filter("apply", variables=variables, resample=resample, **members)
+
+    def with_inputs(self, **inputs: Any) -> Self:
+        """Adds named inputs, whose variables filters mention as "NAME:VARIABLE".
+
+        Each is a query, a dataset, or a series: a pandas Series or an xarray DataArray of one
+        dimension, whose variable is called "values".
+        """
+        converted = {name: convert_input(name, value) for name, value in inputs.items()}
+        merged = (self._document.get("inputs") or {}) | converted
+        return type(self)(self._connection, self._document | {"inputs": merged})
 
     def astype(self, dtype: DTypeLike) -> Self:
         """Sets the type of the floating-point outputs: float32 or float64."""

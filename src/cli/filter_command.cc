@@ -10,6 +10,7 @@
 #include "cli/source_options.h"
 #include "client/catalog_write.h"
 #include "filters/sandbox/registered_filter.h"
+#include "plan/inputs/series_input.h"
 #include "plan/query.h"
 
 namespace nearcut {
@@ -103,12 +104,21 @@ Status show_filter(const Arguments& arguments) {
 /// Returns the query that `arguments` state, with the filter appended unless the query names it.
 Result<std::string> build_trial_query(const Arguments& arguments, const std::string& filter_name) {
   std::vector<Arguments::Value> values = arguments.get_values();
+  // Here the option names source files, and no input of the query.
+  std::erase_if(values, [](const Arguments::Value& value) { return value.name == "--input"; });
   if (!arguments.has_value("QUERY")) {
     values.push_back({"--dataset", kLocalDatasetName});
   }
   NEARCUT_ASSIGN_OR_RETURN(const std::string text, build_query_text(Arguments(std::move(values))));
   NEARCUT_ASSIGN_OR_RETURN(Json document, parse_json(text, "query"));
   NEARCUT_ASSIGN_OR_RETURN(const Query query, parse_query(document));
+  for (const auto& [name, definition] : query.inputs) {
+    if (!is_series_definition(*definition)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "input '{}' is a query, which needs a cluster; a trial takes only series",
+                        name);
+    }
+  }
   if (std::ranges::none_of(query.filters, [&](const Json* filter) {
         const auto name = JsonObjectReader(*filter, "filter").get_required<std::string>("name");
         return to_lower_case(trim_whitespace(name)) == filter_name;
@@ -169,9 +179,11 @@ Command make_try_command(const Parameter& library) {
                       .is_required = true},
                      make_segment_shape_option()},
       .run = try_filter};
-  std::ranges::copy_if(
-      make_query_parameters(), std::back_inserter(command.parameters),
-      [](const Parameter& parameter) { return !parameter.name.starts_with("--dataset"); });
+  std::ranges::copy_if(make_query_parameters(), std::back_inserter(command.parameters),
+                       [](const Parameter& parameter) {
+                         return !parameter.name.starts_with("--dataset") &&
+                                parameter.name != "--input";
+                       });
   return add_source_options(std::move(command));
 }
 

@@ -1,7 +1,6 @@
 #include "cli/position_file.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <regex>
@@ -9,6 +8,7 @@
 
 #include "base/argument_text.h"
 #include "base/lines.h"
+#include "cli/csv_record.h"
 #include "cli/position_modifiers.h"
 #include "filters/select/position_arrays.h"
 #include "grid/date_text.h"
@@ -19,43 +19,6 @@ namespace {
 using Fields = std::vector<std::string>;
 
 using Lines = std::span<const std::string_view>;
-
-struct Record {
-  Fields fields;
-  /// 0 if a quoted field does not end.
-  std::size_t line_count = 0;
-};
-
-/// Reads the record that starts at the first of `lines`. A quote is special only at the start of a
-/// field, so that the one in 5" does not join lines.
-Record read_record(Lines lines, char delimiter) {
-  Record record{Fields(1)};
-  bool is_quoted = false;
-  for (std::size_t index = 0; index < lines.size() && record.line_count == 0; ++index) {
-    bool follows_closing_quote = false;
-    for (const char character : lines[index]) {
-      std::string& field = record.fields.back();
-      const bool may_open_quote =
-          std::exchange(follows_closing_quote, false) || trim_whitespace(field).empty();
-      if (character == '"' && (is_quoted || may_open_quote)) {
-        follows_closing_quote = is_quoted;
-        is_quoted = !is_quoted;
-      } else if (character == delimiter && !is_quoted) {
-        record.fields.emplace_back();
-      } else {
-        field += character;
-      }
-    }
-    record.fields.back() += ' ';
-    record.line_count = is_quoted ? 0 : index + 1;
-  }
-  for (std::string& field : record.fields) {
-    boost::replace_all(field, "\u00a0", " ");
-    boost::replace_all(field, "\u2212", "-");
-    field = std::string(trim_whitespace(field));
-  }
-  return record;
-}
 
 bool is_summary_label(const std::string& field) {
   constexpr std::string_view kLabels[] = {"total", "totals", "subtotal", "grand total",
@@ -154,7 +117,7 @@ class PositionParser {
     if (!has_header()) {
       return read_header(lines);
     }
-    Record record = read_record(lines, delimiter_);
+    CsvRecord record = read_csv_record(lines, delimiter_);
     if (record.line_count == 0) {
       return make_error(ErrorCode::invalid_argument, "a quoted field does not end");
     }
@@ -258,7 +221,7 @@ class PositionParser {
 
   Result<std::size_t> read_header(Lines lines) {
     for (const char delimiter : {',', ';', '\t'}) {
-      const auto [headings, line_count] = read_record(lines, delimiter);
+      const auto [headings, line_count] = read_csv_record(lines, delimiter);
       delimiter_ = delimiter;
       column_count_ = headings.size();
       columns_.clear();

@@ -8,6 +8,7 @@
 #include "base/json.h"
 #include "base/text.h"
 #include "cli/position_file.h"
+#include "cli/series_file.h"
 #include "grid/date_text.h"
 #include "grid/tag_name.h"
 
@@ -132,6 +133,30 @@ Status append_positions(const std::string& column_names, const Flag& flag, Json&
   return {};
 }
 
+Status add_input(const Flag& flag, Json& query) {
+  const std::size_t separator_index = flag.text.find('=');
+  const std::string name(trim_whitespace(flag.text.substr(0, separator_index)));
+  if (separator_index == std::string::npos || query["inputs"].contains(name)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--input={}: expected NAME=FILE, with each NAME once", flag.text);
+  }
+  const std::string path = flag.text.substr(separator_index + 1);
+  const std::string description = fmt::format("the input file '{}'", path);
+  NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, description));
+  // A byte order mark may precede the text.
+  const std::size_t first_index = text.find_first_not_of(" \t\r\n\xef\xbb\xbf");
+  if (first_index != std::string::npos && text[first_index] == '{') {
+    NEARCUT_ASSIGN_OR_RETURN(query["inputs"][name], parse_json(text, description));
+    return {};
+  }
+  Result<Json> series = parse_series_file(text);
+  if (!series) {
+    return make_error(series.error().code, "{}: {}", description, series.error().message);
+  }
+  query["inputs"][name] = *std::move(series);
+  return {};
+}
+
 Status disable_cache(const Flag& /*flag*/, Json& query) {
   query["cache"] = false;
   return {};
@@ -159,6 +184,11 @@ std::vector<QueryFlag> list_query_flags(const std::string& column_names = "") {
        {.name = "--level", .help = "A level or a range", .value_name = "MIN:MAX"}},
       {set_number_bounds, {.name = "--lat", .help = "Degrees north", .value_name = "SOUTH:NORTH"}},
       {set_number_bounds, {.name = "--lon", .help = "Degrees east", .value_name = "WEST:EAST"}},
+      {add_input,
+       {.name = "--input",
+        .help = "A JSON query or a CSV series, whose variables filters mention as NAME:VARIABLE",
+        .value_name = "NAME=FILE",
+        .is_repeated = true}},
       {append_mask,
        {.name = "--mask",
         .help = "Keep the cells where the expression is true",
@@ -204,14 +234,18 @@ std::vector<QueryFlag> list_query_flags(const std::string& column_names = "") {
   };
 }
 
-/// The members of `overrides` replace those of the file.
+/// The members of `overrides`, and its inputs one by one, replace those of the file.
 Result<std::string> read_query_file(const std::string& path, const Json& overrides) {
   Result<Json> query = read_json_file(path, "query");
   if (!query && query.error().code == ErrorCode::not_found) {
     query.error().message += "; give a JSON query file, or name a dataset with --dataset";
   }
   if (query && query->is_object()) {
+    const Json file_inputs = query->value("inputs", Json());
     query->update(overrides);
+    if (file_inputs.is_object() && overrides.contains("inputs")) {
+      (*query)["inputs"].insert(file_inputs.begin(), file_inputs.end());
+    }
   }
   return query.map([](const Json& document) { return format_json(document); });
 }
@@ -239,7 +273,7 @@ Result<std::string> build_query_text(const Arguments& arguments) {
     if (definition == definitions.end()) {
       continue;
     }
-    if (path && flag.name != "--no-cache") {
+    if (path && flag.name != "--no-cache" && flag.name != "--input") {
       return make_error(ErrorCode::invalid_argument,
                         "{} cannot be combined with the query file '{}'", flag.name, *path);
     }

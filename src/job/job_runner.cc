@@ -10,13 +10,15 @@
 #include "executor/exceptions.h"
 #include "executor/node_scheduler.h"
 #include "executor/unreadable_segments.h"
+#include "job/broadcast_runner.h"
 #include "job/client_wait_meter.h"
+#include "job/job_coordination.h"
 #include "job/job_records.h"
 #include "job/partitioning.h"
 #include "job/plan_description.h"
 #include "job/query_reports.h"
 #include "job/request_planner.h"
-#include "job/stored_sizes.h"
+#include "plan/inputs/planned_input.h"
 #include "result/compressed_buffer.h"
 
 namespace nearcut {
@@ -41,15 +43,6 @@ constexpr std::size_t kMaxMergedConnectionCount = 200;
 std::size_t estimate_cursor_memory_bytes(const Cursor& cursor) {
   return 80 * cursor.complete_segments.size() +
          320 * (cursor.partial_segments.size() + cursor.pinned_versions.size());
-}
-
-std::size_t find_min_combine_pool_bytes(const Membership& membership) {
-  std::size_t byte_count = SIZE_MAX;
-  const auto members = membership.get_members();
-  for (const Member& member : *members) {
-    byte_count = std::min(byte_count, compute_query_pools(member).combine_bytes);
-  }
-  return byte_count;
 }
 
 JobState get_final_state(const QueryFailure& failure) {
@@ -152,9 +145,10 @@ class JobRunner {
 
   /// Each connection of a job adds what it has read and delivered, and one counts the job itself.
   void record_usage(bool is_counted) {
-    if (!is_counted && coordinator_id_ == 0) {
+    if (!is_counted && coordinator_id_ == 0 && input_statistics_.totals.copies_by_node_id.empty()) {
       return;
     }
+    const JobStatistics statistics = get_statistics_with_inputs();
     UsageRow usage;
     usage.set_user(report_.key.user_name);
     usage.set_user_id(report_.user_id);
@@ -162,12 +156,18 @@ class JobRunner {
                                                                : report_.dataset_name);
     usage.set_query_count(is_counted ? 1 : 0);
     usage.set_selected_bytes(is_counted ? report_.selected_bytes : 0);
-    usage.set_read_bytes(statistics_.read_bytes);
+    usage.set_read_bytes(statistics.read_bytes);
     usage.set_delivered_bytes(client_.is_detached() ? 0 : result_bytes_);
-    for (const auto& [node_id, copy] : statistics_.copies_by_node_id) {
+    for (const auto& [node_id, copy] : statistics.copies_by_node_id) {
       usage.set_cpu_microseconds(usage.cpu_microseconds() + copy.cpu_nanoseconds / 1000);
     }
     services_.usage.add_usage(usage);
+  }
+
+  JobStatistics get_statistics_with_inputs() const {
+    JobStatistics statistics = statistics_;
+    add_resource_usage(input_statistics_.totals, statistics);
+    return statistics;
   }
 
   Status plan_job() {
@@ -202,15 +202,33 @@ class JobRunner {
 
   Status execute_job() {
     NEARCUT_RETURN_IF_ERROR(client_.release_memory());
-    if (partitioned_cursor_) {
-      return hold_slot_for_partitions();
-    }
-    if (report_.is_large) {
+    if (report_.is_large && (!partitioned_cursor_ || !job_->get_plan().inputs.empty())) {
       // Tells the client to tolerate the delays that coordinating the query causes.
       NEARCUT_RETURN_IF_ERROR(send_heartbeat());
     }
+    NEARCUT_RETURN_IF_ERROR(obtain_input_tables());
+    if (partitioned_cursor_) {
+      return hold_slot_for_partitions();
+    }
     start_coordinator();
     return deliver_result();
+  }
+
+  /// The gateway of a job's slot computes its broadcast inputs, once for all partitions.
+  Status obtain_input_tables() {
+    if (job_->get_plan().inputs.empty()) {
+      return {};
+    }
+    if (request_.partition_index) {
+      const NodeId gateway_id = services_.partition_slots.get_slot_gateway_id(lease_);
+      return services_.plans.fetch_input_tables(
+          *job_, gateway_id.empty() ? services_.context.self.id : gateway_id, maintain_connection_);
+    }
+    return BroadcastRunner(services_,
+                           {report_.key, !report_.is_large, request_.cursor.has_value(),
+                            !request_.job_id.empty(), maintain_connection_},
+                           input_statistics_, failure_)
+        .compute_tables(*job_);
   }
 
   /// Ends when the client reports that it has the whole result.
@@ -298,7 +316,7 @@ class JobRunner {
         planner_->create_plan(request_.cursor ? request_.cursor->pinned_versions : PinnedVersions{},
                               maintain_connection_));
     report_.dataset_name = job->get_plan().sources.front().scan.dataset->name;
-    report_.selected_bytes = job->get_plan().selected_bytes;
+    report_.selected_bytes = sum_with_inputs(job->get_plan(), &QueryPlan::selected_bytes);
     if (request_.cursor) {
       report_.resumed_fraction =
           std::min(1.0, static_cast<double>(request_.cursor->get_complete_segment_count()) /
@@ -426,25 +444,10 @@ class JobRunner {
   }
 
   void start_coordinator() {
-    // Clients choose job ids, so the suffix keeps the partials of users, computations and
-    // partitions apart.
-    const std::string scope =
-        fmt::format("{} {} {}", job_->get_plan().computation_id,
-                    request_.partition_index.value_or(-1), report_.key.user_name);
-    const Membership& membership = services_.context.membership;
-    JobRequest request{
-        .coordinator_id = std::stoull(generate_random_hex(sizeof(CoordinatorId)), nullptr, 16) | 1U,
-        .identity = {fmt::format("{}.{:.32}", report_.key.job_id,
-                                 compute_sha256(as_byte_span(scope))),
-                     report_.key.user_name, !report_.is_large, job_->specification,
-                     /*group_id=*/report_.key.job_id},
-        .description = job_,
-        .stored_ratios = fetch_stored_ratios(services_.context.rpc, *job_),
-        .storage_node_ids = list_node_ids(membership, NodeRole::storage),
-        .compute_node_ids = list_node_ids(membership, NodeRole::compute),
-        .is_resumed = request_.cursor.has_value(),
-        .can_reconnect = !request_.job_id.empty(),
-        .min_combine_pool_bytes = find_min_combine_pool_bytes(membership)};
+    JobRequest request =
+        make_job_request(services_, report_.key, request_.partition_index, !report_.is_large, job_);
+    request.is_resumed = request_.cursor.has_value();
+    request.can_reconnect = !request_.job_id.empty();
     if (request_.cursor) {
       // The sink verifies the delivered part of a segment, so it needs all of the segment's frames.
       request.find_first_missing_frame =
@@ -474,7 +477,9 @@ class JobRunner {
     while (true) {
       NEARCUT_ASSIGN_OR_RETURN(JobEvent event, wait_for_event());
       if (auto* outcome = std::get_if<JobOutcome>(&event)) {
-        return apply_outcome(std::move(*outcome));
+        statistics_ = std::move(outcome->statistics);
+        return check_job_outcome(services_, job_->get_plan(), *placement_check_, *outcome,
+                                 failure_);
       }
       Block& frame = std::get<Block>(event);
       const Clock::time_point wait_start_time = Clock::now();
@@ -485,21 +490,6 @@ class JobRunner {
       frame = {};
       services_.scheduler.release_result_frame(coordinator_id_);
     }
-  }
-
-  Status apply_outcome(JobOutcome outcome) {
-    statistics_ = std::move(outcome.statistics);
-    if (outcome.status || outcome.unreadable_segment_ids.empty()) {
-      return outcome.status;
-    }
-    NEARCUT_RETURN_IF_ERROR(services_.plans.check_files_retained(job_->get_plan()));
-    failure_ = describe_unreadable_segments(
-        job_->get_plan().sources, outcome.unreadable_segment_ids, outcome.status.error().message);
-    failure_.is_segment_list_complete &= outcome.unchecked_task_count == 0;
-    // An `unavailable` error keeps the list, which tells the client that its try was no progress.
-    NEARCUT_RETURN_IF_ERROR(placement_check_->confirm_failure(
-        job_->get_plan().sources, outcome.unreadable_segment_ids, failure_.error));
-    return tl::make_unexpected(failure_.error);
   }
 
   /// Sends heartbeats while it waits.
@@ -539,9 +529,10 @@ class JobRunner {
     if (coordinator_id_ != 0 || report_.has_partitions) {
       update_completed_fraction();
       report_.has_merged_statistics = !merged_statistics_text_.empty();
-      report_.progress.statistics_text = format_job_statistics(
-          job_->get_plan(), statistics_,
-          {report_.key.job_id, result_bytes_, report_.elapsed_seconds, queued_seconds_});
+      report_.progress.statistics_text =
+          format_job_statistics(job_->get_plan(), get_statistics_with_inputs(),
+                                {report_.key.job_id, result_bytes_, report_.elapsed_seconds,
+                                 queued_seconds_, input_statistics_.cached_bytes});
     }
     JobReport report = report_;
     if (report.has_merged_statistics) {
@@ -620,6 +611,7 @@ class JobRunner {
   Clock::time_point run_start_time_;
   std::optional<PlacementCheck> placement_check_;
   JobStatistics statistics_;
+  BroadcastRunner::Statistics input_statistics_;
   std::uint64_t result_bytes_ = 0;
   double queued_seconds_ = 0;
   QueryFailure failure_;

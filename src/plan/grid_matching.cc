@@ -112,13 +112,9 @@ class StepMatcher {
     }
     for (std::int64_t step = 0; step < left_.size(); ++step) {
       const std::int64_t next = count_steps_before(right_, get_step_midpoint(left_, step));
-      const std::int64_t index = next < right_.size() && is_same_step(step, next) ? next : next - 1;
-      if (index < 0 || !is_same_step(step, index)) {
-        return make_error(ErrorCode::invalid_argument,
-                          "it lacks the time step {}; its {} steps are from {} to {}",
-                          format_step(left_, step), right_.size(), format_step(right_, 0),
-                          format_step(right_, right_.size() - 1));
-      }
+      const std::int64_t index = next < right_.size() && is_same_step(step, next)
+                                     ? next
+                                     : std::max<std::int64_t>(next - 1, 0);
       if (!has_similar_spacing(step, index) ||
           (step > 0 && index - indices[step - 1] > left_cadence_.count_intervals_before(step))) {
         return make_error(ErrorCode::invalid_argument,
@@ -126,6 +122,12 @@ class StepMatcher {
                           right_cadence_.get_spacing(index) / kSecondsPerDay,
                           format_step(left_, step),
                           left_cadence_.get_spacing(step) / kSecondsPerDay);
+      }
+      if (!is_same_step(step, index)) {
+        return make_error(ErrorCode::invalid_argument,
+                          "it lacks the time step {}; its {} steps are from {} to {}",
+                          format_step(left_, step), right_.size(), format_step(right_, 0),
+                          format_step(right_, right_.size() - 1));
       }
       indices[step] = static_cast<std::int32_t>(index);
     }

@@ -9,6 +9,7 @@
 #include "filters/time/time_reducer.h"
 #include "grid/time_segments.h"
 #include "plan/executor.h"
+#include "plan/inputs/join_plan.h"
 #include "plan/sources.h"
 #include "plan/tile_leaves.h"
 #include "plan/time_windows.h"
@@ -267,6 +268,12 @@ WorkSize measure_input(const QueryPlan& plan, TaskId task, double task_count) {
         chunk_bytes += request_count * estimate_read_cost(plan, region);
         cell_count += request_count * static_cast<double>(region.get_cell_count());
       });
+  if (!plan.inputs.empty()) {
+    visit_input_reads(get_task_pipeline(plan, task),
+                      [&](const QueryPlan& input, const Region& region, double request_count) {
+                        chunk_bytes += request_count * estimate_read_cost(input, region);
+                      });
+  }
   const double total_bytes = chunk_bytes * task_count;
   return {
       .task_count = task_count,

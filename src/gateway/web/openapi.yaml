@@ -1070,6 +1070,17 @@ components:
             region: *bounds
             bin: *bounds
             pixel: *bounds
+        inputs:
+          description: Queries and series, whose variables filters mention as NAME:VARIABLE
+          type: object
+          maxProperties: 16
+          additionalProperties:
+            oneOf:
+              - description: A Query, which may have inputs of its own
+                type: object
+                required: [dataset]
+                additionalProperties: true
+              - $ref: "#/components/schemas/Series"
         filters:
           type: array
           maxItems: 32
@@ -1087,6 +1098,19 @@ components:
           description: If false, the query reuses no work of other jobs and leaves none for them.
           type: boolean
           default: true
+    Series:
+      description: Has exactly one of the axes. A value of null is missing.
+      type: object
+      required: [values]
+      properties:
+        time: {type: array, items: {type: [string, integer]}}
+        month: &series_axis {type: array, items: *number}
+        season: *series_axis
+        level: *series_axis
+        lat: *series_axis
+        lon: *series_axis
+        values: {type: array, minItems: 1, items: {type: [number, "null"]}}
+        units: *text
     QueryRequest:
       type: object
       required: [query]
@@ -1139,6 +1163,20 @@ components:
               is_merge_stage: *flag
               input_bytes: *count
               output_bytes: *count
+        inputs:
+          description: The named inputs that filters mention. The sizes above include them.
+          type: array
+          items:
+            type: object
+            required: [name, mode, dimensions]
+            properties:
+              name: *text
+              mode: {enum: [series, broadcast, in_tasks]}
+              dimensions: *text
+              dataset: *text
+              dataset_version: *count
+              selected_bytes: *count
+              result_bytes: *count
         link_bytes: *number
         result:
           type: object

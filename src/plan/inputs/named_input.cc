@@ -1,6 +1,7 @@
 #include "plan/inputs/named_input.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -12,8 +13,12 @@
 namespace nearcut {
 namespace {
 
-/// The tables of one query's inputs fit in the plan pool of a node of 128 MiB.
-constexpr double kMaxBroadcastBytes = 4 * kMebibyte;
+/// Returns the limit for the tables of one query's inputs, which fits in the plan pool of a node of
+/// 128 MiB. Tests and benchmarks may change it, on all nodes of a cluster.
+double get_max_broadcast_bytes() {
+  const char* value = std::getenv("NEARCUT_MAX_BROADCAST_BYTES");
+  return value != nullptr ? std::strtod(value, nullptr) : 4 * kMebibyte;
+}
 
 double count_cells(const Grid& grid) {
   double cell_count = 1;
@@ -192,7 +197,7 @@ Status NamedInput::choose_mode(Variant& variant, const Grid& stream) const {
   const bool is_repeated = count_cells(stream) >= 2 * count_cells(input.schema.grid);
   const bool is_reduced = static_cast<double>(sum_with_inputs(
                               variant.plan, &QueryPlan::selected_bytes)) >= 2 * table_bytes;
-  if (all_table_bytes <= kMaxBroadcastBytes && (is_repeated || is_reduced)) {
+  if (all_table_bytes <= get_max_broadcast_bytes() && (is_repeated || is_reduced)) {
     input.mode = InputMode::broadcast;
     input.table = std::make_shared<InputTable>(variant.plan.result_schema);
   }
