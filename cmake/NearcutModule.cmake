@@ -46,6 +46,16 @@ function(link_pkg_config_packages name)
   target_link_libraries(nearcut_${name} PRIVATE PkgConfig::${name}_packages)
 endfunction()
 
+# Defines NEARCUT_<LIBRARY>_SONAME for `source`, which passes it to SharedLibrary::load().
+function(define_library_soname source library)
+  string(TOUPPER ${library} name)
+  find_library(${name}_LIBRARY ${library} REQUIRED)
+  file(REAL_PATH ${${name}_LIBRARY} path)
+  string(REGEX MATCH "lib${library}\\.so\\.[0-9]+" soname ${path})
+  set_source_files_properties(${source} PROPERTIES COMPILE_DEFINITIONS
+                                                   NEARCUT_${name}_SONAME="${soname}")
+endfunction()
+
 # Compiles .proto files, given relative to the current directory, into nearcut_<name>. They need
 # `option optimize_for = LITE_RUNTIME;`. Imports and includes start at src/: "replica/x.pb.h".
 function(add_protobuf_sources name)

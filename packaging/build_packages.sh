@@ -6,8 +6,9 @@ mkdir -p "$2"
 output_directory="$(realpath "$2")"
 repository="$(realpath "$(dirname "$0")/..")"
 version="$("$binary" --version | grep -oP '[0-9]+\.[0-9.]+')"
-# The binary loads this library on demand, so ldd and dpkg-shlibdeps do not find it.
-netcdf_library="$(pkg-config --variable libdir netcdf)/$(grep -aoP -m 1 'libnetcdf\.so\.[0-9]+' "$binary")"
+# The binary loads these libraries on demand, so ldd and dpkg-shlibdeps do not find them.
+mapfile -t loaded_libraries < <(grep -aoP 'lib(netcdf|proj|tiff)\.so\.[0-9]+' "$binary" | sort -u |
+  sed "s|^|$(pkg-config --variable libdir netcdf)/|")
 static_hdf5_library="$(pkg-config --libs-only-L hdf5 | grep -oP '(?<=^-L)\S+')/libhdf5.a"
 staging_directory="$(mktemp -d)"
 trap 'rm -rf "$staging_directory"' EXIT
@@ -35,14 +36,17 @@ build_debian_package() {
   install_shared_files package/usr
   mkdir debian package/DEBIAN
   touch debian/control
-  local dependencies
+  local dependencies library
   dependencies="$(dpkg-shlibdeps -O package/usr/bin/* | cut -d = -f 2-)"
+  for library in "${loaded_libraries[@]}"; do
+    dependencies+=", $(find_owning_package "$library")"
+  done
   cat >package/DEBIAN/control <<EOF
 Package: nearcut
 Version: $version
 Architecture: $(dpkg --print-architecture)
 Maintainer: nearcut maintainers
-Depends: $dependencies, $(find_owning_package "$netcdf_library")
+Depends: $dependencies
 Recommends: etcd-server
 Section: science
 Priority: optional
@@ -76,7 +80,7 @@ build_archive() {
   install_shared_files "$prefix"
   cp -r /usr/share/xml/udunits "$prefix/share"
   # The C library must match the host's loader, so it is not bundled.
-  for library in "$netcdf_library" $(ldd "$binary"{,-filter-host} "$netcdf_library" | awk '$3 && $1 !~ /^lib(c|m|resolv)\.so/ {print $3}' | sort -u); do
+  for library in "${loaded_libraries[@]}" $(ldd "$binary"{,-filter-host} "${loaded_libraries[@]}" | awk '$3 && $1 !~ /^lib(c|m|resolv)\.so/ {print $3}' | sort -u); do
     install -D -m 644 -t "$prefix/lib" "$library"
     install_license "$library" "$prefix"
   done

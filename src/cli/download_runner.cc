@@ -77,7 +77,7 @@ Status write_statistics(const std::string& path, const Json& statistics) {
 std::vector<Parameter> make_output_parameters(bool is_output_required) {
   return {
       {.name = "-o,--output",
-       .help = "A path that ends in .nc, .zarr, .csv or .png",
+       .help = "A path that ends in .nc, .zarr, .csv, .png or .tif",
        .value_name = "OUTPUT",
        .is_required = is_output_required},
       {.name = "--compress",

@@ -9,6 +9,7 @@
 #include "gateway/routes.h"
 #include "gateway/stored_body.h"
 #include "net/spool.h"
+#include "output/geotiff_file.h"
 #include "output/plot/plot_file.h"
 #include "output/result_writer.h"
 
@@ -31,6 +32,7 @@ constexpr auto kFileFormats = std::to_array<FileFormat>({
      4 * kMebibyte},
     {"csv", "csv", OutputFormat::csv, "text/csv; charset=utf-8", 4 * kMebibyte, 64, 4 * kMebibyte},
     {"png", "png", OutputFormat::png, "image/png", 64 * kMebibyte, 2, 8 * kMebibyte},
+    {"geotiff", "tif", OutputFormat::geotiff, "image/tiff", 64 * kMebibyte, 10, 8 * kMebibyte},
 });
 
 Result<FileFormat> find_file_format(std::string_view name) {
@@ -95,6 +97,8 @@ class FileSink final : public ResultSink {
   Status accept_description(ResultDescription description) override {
     if (format_.output_format == OutputFormat::png) {
       NEARCUT_RETURN_IF_ERROR(check_plot_shape(description));
+    } else if (format_.output_format == OutputFormat::geotiff) {
+      NEARCUT_RETURN_IF_ERROR(check_geotiff_shape(description));
     }
     exchange_.set_header("Nearcut-Job-Id", description.origin.job_id);
     std::error_code ignored_error;

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "output/csv_file.h"
+#include "output/geotiff_file.h"
 #include "output/netcdf_skeleton.h"
 #include "output/netcdf_writer.h"
 #include "output/plot/plot_file.h"
@@ -47,9 +48,10 @@ SpoolConverter make_file_converter(
 }  // namespace
 
 Result<OutputFormat> get_output_format(const std::filesystem::path& path) {
-  static const std::vector<std::string> kExtensions = {".nc", ".zarr", ".csv", ".png"};
+  static const std::vector<std::string> kExtensions = {".nc",  ".zarr", ".csv",
+                                                       ".png", ".tif",  ".tiff"};
   if (const auto index = find_name(kExtensions, path.extension().string())) {
-    return static_cast<OutputFormat>(*index);
+    return std::min(static_cast<OutputFormat>(*index), OutputFormat::geotiff);
   }
   return make_error(ErrorCode::invalid_argument, "the output '{}' must end in one of: {}",
                     path.string(), join_names(kExtensions));
@@ -69,6 +71,10 @@ Result<std::unique_ptr<ResultWriter>> open_result_writer(OutputFormat format,
   if (format == OutputFormat::png) {
     NEARCUT_RETURN_IF_ERROR(check_plot_shape(description));
     return open_spooled_writer(description, path, mode, make_file_converter(write_plot_file));
+  }
+  if (format == OutputFormat::geotiff) {
+    NEARCUT_RETURN_IF_ERROR(check_geotiff_shape(description));
+    return open_spooled_writer(description, path, mode, write_geotiff_file);
   }
   NEARCUT_RETURN_IF_ERROR(check_variable_names(description));
   return format == OutputFormat::netcdf ? open_netcdf_writer(description, path, mode)

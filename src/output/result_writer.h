@@ -9,7 +9,7 @@
 
 namespace nearcut {
 
-enum class OutputFormat : std::uint8_t { netcdf, zarr, csv, png };
+enum class OutputFormat : std::uint8_t { netcdf, zarr, csv, png, geotiff };
 
 /// Returns the format for the extension of `path`, in any letter case.
 [[nodiscard]] Result<OutputFormat> get_output_format(const std::filesystem::path& path);

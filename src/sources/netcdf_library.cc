@@ -1,6 +1,5 @@
 #include "sources/netcdf_library.h"
 
-#include <dlfcn.h>
 #include <hdf5.h>
 #include <netcdf.h>
 
@@ -9,29 +8,19 @@
 #include "base/file.h"
 
 namespace nearcut {
-namespace {
 
-const Result<void*>& get_library_handle() {
-  static const Result<void*> kHandle = []() -> Result<void*> {
-    if (void* handle = dlopen(NEARCUT_NETCDF_SONAME, RTLD_LAZY | RTLD_LOCAL)) {
-      return handle;
-    }
-    return make_error(ErrorCode::failed_precondition, "cannot load the NetCDF library: {}",
-                      dlerror());
-  }();
-  return kHandle;
+const Result<SharedLibrary>& get_netcdf_library() {
+  static const Result<SharedLibrary> kLibrary =
+      SharedLibrary::load(NEARCUT_NETCDF_SONAME, "NetCDF");
+  return kLibrary;
 }
 
-}  // namespace
-
 Status load_netcdf_library() {
-  NEARCUT_RETURN_IF_ERROR(get_library_handle());
+  NEARCUT_RETURN_IF_ERROR(get_netcdf_library());
   // libnetcdf has its own instance of HDF5, which prints errors unless each thread disables that.
   NEARCUT_CALL_NETCDF(H5Eset_auto2, H5E_DEFAULT, nullptr, nullptr);
   return {};
 }
-
-void* find_netcdf_symbol(const char* name) { return dlsym(*get_library_handle(), name); }
 
 std::unique_lock<std::recursive_mutex> lock_netcdf_library() {
   static std::recursive_mutex mutex;

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <string_view>
 
-#include "base/result.h"
+#include "base/shared_library.h"
 
 namespace nearcut {
 
@@ -16,11 +16,10 @@ namespace nearcut {
 /// (journal/design/command-start.md).
 [[nodiscard]] Status load_netcdf_library();
 
-/// Requires that load_netcdf_library() has succeeded.
-[[nodiscard]] void* find_netcdf_symbol(const char* name);
+[[nodiscard]] const Result<SharedLibrary>& get_netcdf_library();
 
-#define NEARCUT_CALL_NETCDF(function, ...) \
-  reinterpret_cast<decltype(&(function))>(::nearcut::find_netcdf_symbol(#function))(__VA_ARGS__)
+/// Requires that load_netcdf_library() has succeeded.
+#define NEARCUT_CALL_NETCDF(...) NEARCUT_CALL_LIBRARY(*::nearcut::get_netcdf_library(), __VA_ARGS__)
 
 /// Converts the return value of a libnetcdf function. `operation` is a verb phrase, such as "open".
 [[nodiscard]] Status check_netcdf_status(int status, std::string_view operation,

@@ -51,8 +51,8 @@ class Download final : private ResultConsumer {
     NEARCUT_ASSIGN_OR_RETURN(
         Json statistics,
         stream_query(connection, request_, *this, options_.is_interrupted, is_resumption_));
-    if (request_.is_output_compressed || destination_.format == OutputFormat::csv ||
-        destination_.format == OutputFormat::png) {
+    if (request_.is_output_compressed || (destination_.format != OutputFormat::netcdf &&
+                                          destination_.format != OutputFormat::zarr)) {
       // The conversion of the spool may fail or be killed.
       start_checkpoint();
     }
