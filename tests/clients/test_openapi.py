@@ -122,10 +122,11 @@ def call_query_operations(call_operation):
     wait_until(lambda: call_operation("getJobStatus", job_id=job_id)["result"], "the job completes")
     assert call_operation("getJob", job_id=job_id)["statistics"]["stages"]
     # A list omits the finished detached jobs while etcd is slow.
-    wait_until(
-        lambda: job_id in [job["job_id"] for job in call_operation("listJobs")["jobs"]],
-        "it is listed",
+    job_list = wait_until(
+        lambda: (response := call_operation("listJobs"))["has_history"] and response,
+        "the list has its history",
     )
+    assert job_id in [job["job_id"] for job in job_list["jobs"]]
 
 
 def call_dataset_operations(call_operation):
