@@ -5,7 +5,7 @@ It follows src/client/query/partition_table.cc, which explains the constants.
 
 import enum
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from nearcut.cursor import Cursor
@@ -41,6 +41,8 @@ class Transfer:
     transferred_bytes: int = 0
     # The time in which the connection waited for the client itself.
     blocked_seconds: float = 0
+    # Of the completed connections that did not start before this one.
+    later_durations: list[float] = field(default_factory=list)
 
 
 @dataclass
@@ -112,6 +114,9 @@ class PartitionTable:
             gateway.avoided_until = -math.inf
             self._fractions[index] = 1
             self._completed_durations.append(now - transfer.start_time)
+            for other in self.transfers.values():
+                if other.start_time <= transfer.start_time:
+                    other.later_durations.append(now - transfer.start_time)
             self.unfinished_indices.remove(index)
         else:
             seconds = (
@@ -160,12 +165,16 @@ class PartitionTable:
             self._connection_limit = min(2 * self._connection_limit, MAX_AUTOMATIC_CONNECTION_COUNT)
 
     def _is_slow(self, index: int, cursor: Cursor, totals: Totals, now: float) -> bool:
-        if not (durations := self._completed_durations):
+        transfer = self.transfers[index]
+        have_all_started = len(self.transfers) == len(self.unfinished_indices)
+        durations = transfer.later_durations or (
+            self._completed_durations if have_all_started else []
+        )
+        if not durations:
             return False
         min_age_seconds = max(
             MIN_MOVE_AGE_SECONDS, MIN_RELATIVE_MOVE_AGE * sum(durations) / len(durations)
         )
-        transfer = self.transfers[index]
         age_seconds = now - transfer.start_time
         other_seconds = totals.connection_seconds - age_seconds
         if (

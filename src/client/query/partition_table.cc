@@ -25,7 +25,8 @@ constexpr double kSlowRateFactor = 3;
 /// Doubles with each move of a partition, because its data may be the cause.
 constexpr Seconds kMinMoveAge{2};
 /// On a busy cluster, the tasks of one partition wait while those of others run. A connection is
-/// thus judged only at this multiple of the mean duration of the completed ones.
+/// thus judged only at this multiple of the mean duration of the completed ones. Earlier ones
+/// shared the link with fewer others, so they count only once no further connection will start.
 constexpr double kMinRelativeMoveAge = 3;
 constexpr Seconds kMoveCost{1};
 /// At a lower mean, the scan limits the job, and new connections would not help.
@@ -117,8 +118,12 @@ void PartitionTable::end_connection(std::int64_t partition_index, Ending ending,
   partition.completed_fraction = 1;
   partition.is_complete = true;
   --unfinished_count_;
-  ++completed_count_;
-  completed_duration_ += now - transfer.start_time;
+  completions_.add_duration(now - transfer.start_time);
+  for (Partition& other : partitions_) {
+    if (other.transfer && other.transfer->start_time <= transfer.start_time) {
+      other.transfer->later_completions.add_duration(now - transfer.start_time);
+    }
+  }
 }
 
 bool PartitionTable::should_move(std::int64_t partition_index) const {
@@ -140,9 +145,7 @@ void PartitionTable::handle_tick(Time now) {
   if (is_automatic_) {
     adapt_connection_limit(totals, now);
   }
-  if (completed_count_ > 0) {
-    mark_slow_transfers(totals, now);
-  }
+  mark_slow_transfers(totals, now);
 }
 
 PartitionTable::Totals PartitionTable::measure_totals(Time now) const {
@@ -182,8 +185,7 @@ void PartitionTable::adapt_connection_limit(const Totals& totals, Time now) {
 }
 
 void PartitionTable::mark_slow_transfers(const Totals& totals, Time now) {
-  const Seconds min_age =
-      std::max(kMinMoveAge, kMinRelativeMoveAge * completed_duration_ / completed_count_);
+  const bool have_all_started = connection_count_ == unfinished_count_;
   const double segment_bytes =
       result_bytes_ / static_cast<double>(cursor_.partitions->get_segment_count());
   for (std::int64_t index = 0; index < std::ssize(partitions_); ++index) {
@@ -192,6 +194,14 @@ void PartitionTable::mark_slow_transfers(const Totals& totals, Time now) {
       continue;
     }
     Transfer& transfer = *partition.transfer;
+    const Completions& completions = have_all_started && transfer.later_completions.count == 0
+                                         ? completions_
+                                         : transfer.later_completions;
+    if (completions.count == 0) {
+      continue;
+    }
+    const Seconds min_age =
+        std::max(kMinMoveAge, kMinRelativeMoveAge * completions.total_duration / completions.count);
     const Seconds age = now - transfer.start_time;
     const double other_seconds = totals.connection_seconds - age.count();
     if (age < std::exp2(partition.move_count) * min_age ||

@@ -57,12 +57,24 @@ class PartitionTable {
   [[nodiscard]] bool is_complete() const { return unfinished_count_ == 0; }
 
  private:
+  struct Completions {
+    std::int64_t count = 0;
+    Seconds total_duration{};
+
+    void add_duration(Seconds duration) {
+      ++count;
+      total_duration += duration;
+    }
+  };
+
   struct Transfer {
     std::size_t gateway_index = 0;
     Time start_time;
     double value_bytes = 0;
     double transferred_bytes = 0;
     Seconds blocked_duration{};
+    /// Of the connections that did not start before this one.
+    Completions later_completions;
     bool should_move = false;
   };
 
@@ -104,8 +116,7 @@ class PartitionTable {
   std::int64_t unfinished_count_ = 0;
   /// Its `connection_seconds` cover only the connections that have ended.
   Totals totals_;
-  std::int64_t completed_count_ = 0;
-  Seconds completed_duration_{};
+  Completions completions_;
   Totals sample_;
   std::optional<Time> sample_time_;
   /// The rates before the limit was last raised.

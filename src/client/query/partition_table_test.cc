@@ -127,6 +127,31 @@ TEST(PartitionTableTest, SlowGatewayMakesNoTail) {
   }
 }
 
+TEST(PartitionTableTest, JudgesAConnectionOnlyByThoseThatSharedTheLinkWithIt) {
+  constexpr std::uint64_t kPartitionBytes = 400'000'000;
+  const Cursor cursor{.partitions =
+                          PartitionLayout{.time_tile_count = 1, .tile_edges = {0, 1, 2, 3, 4, 5}}};
+  PartitionTable table(cursor, 5 * kPartitionBytes, /*connection_count=*/2, /*gateway_count=*/2, 0);
+  const auto get_time = [](int seconds) {
+    return PartitionTable::Time(std::chrono::seconds(seconds));
+  };
+  const auto complete_partition = [&](std::int64_t index, int seconds) {
+    table.record_buffer(index, kPartitionBytes, kPartitionBytes, {});
+    table.end_connection(index, Ending::completed, get_time(seconds));
+  };
+  ASSERT_TRUE(table.start_connection(get_time(1)));
+  complete_partition(0, 2);
+  ASSERT_EQ(table.start_connection(get_time(2)).value().partition_index, 1);
+
+  table.handle_tick(get_time(9));
+  EXPECT_FALSE(table.should_move(1));
+
+  ASSERT_EQ(table.start_connection(get_time(9)).value().partition_index, 2);
+  complete_partition(2, 10);
+  table.handle_tick(get_time(10));
+  EXPECT_TRUE(table.should_move(1));
+}
+
 TEST(PartitionTableTest, LossOfAGatewayCostsLittle) {
   EXPECT_LT(deliver_result({.failure_fraction = 0.7}).seconds, 1.15 * kLimitSeconds);
 }
