@@ -88,8 +88,7 @@ class Connection:
         # In a fixed order, all clients of a failed gateway would move to the same one.
         self._gateway_order = list(range(len(config.endpoints)))
         random.SystemRandom().shuffle(self._gateway_order)
-        self._gateway_order.sort(key=lambda index: has_failed_recently(config.endpoints[index]))
-        self.gateway_index = self._gateway_order[0]
+        self._select_gateway(self._gateway_order)
         self._lock = threading.Lock()
         self._idle_connections: IdleConnections = {}
         weakref.finalize(self, close_connections, self._idle_connections)
@@ -100,6 +99,18 @@ class Connection:
     def close(self) -> None:
         with self._lock:
             close_connections(self._idle_connections)
+
+    def get_first_gateway(self) -> int:
+        """Returns the gateway for a new request. Leaves one that another client saw fail."""
+        if has_failed_recently(self.config.endpoints[self.gateway_index], self._selection_time):
+            self._select_gateway(self.get_gateway_order(self.gateway_index))
+        return self.gateway_index
+
+    def _select_gateway(self, order: list[int]) -> None:
+        self._selection_time = time.time()
+        endpoints = self.config.endpoints
+        self._gateway_order = sorted(order, key=lambda index: has_failed_recently(endpoints[index]))
+        self.gateway_index = self._gateway_order[0]
 
     def get_gateway_order(self, first_gateway_index: int) -> list[int]:
         position = self._gateway_order.index(first_gateway_index)
@@ -136,6 +147,7 @@ class Connection:
         time.sleep(delay_seconds)
         order = self._gateway_order
         self.gateway_index = next_index = order[(order.index(gateway_index) + 1) % len(order)]
+        self._selection_time = time.time()
         return next_index
 
     def request_json(self, method: str, path: str, body: Any = None) -> Any:
@@ -155,7 +167,7 @@ class Connection:
     ) -> bytes:
         """Sends an idempotent request to one gateway after another, until one answers."""
         policy = ReconnectPolicy(len(self.config.endpoints), JSON_STALL_TIMEOUT_SECONDS)
-        gateway_index = self.gateway_index
+        gateway_index = self.get_first_gateway()
         while True:
             try_progress = TryProgress()
             try:

@@ -24,6 +24,8 @@ MAX_LATENCY_COUNT = 128
 IDLE_TIME_PER_AGE = 2
 # A gateway is stalled if its probe takes this multiple of the time of another gateway's.
 STALLED_PROBE_FACTOR = 3
+# A busy gateway needs tens of milliseconds for a handshake at times, and another may not.
+MIN_STALLED_PROBE_SECONDS = 0.1
 COMPARED_GATEWAY_COUNT = 2
 POLL_SECONDS = 0.005
 AVOIDANCE_SECONDS = 60
@@ -45,9 +47,11 @@ def record_gateway_failure(endpoint: str) -> None:
         path.touch()
 
 
-def has_failed_recently(endpoint: str) -> bool:
+def has_failed_recently(endpoint: str, since_time: float = 0) -> bool:
+    """Disregards a failure before the Unix time `since_time`."""
     with contextlib.suppress(OSError, RuntimeError):
-        return abs(time.time() - get_failure_path(endpoint).stat().st_mtime) < AVOIDANCE_SECONDS
+        failure_time = get_failure_path(endpoint).stat().st_mtime
+        return failure_time > since_time and abs(time.time() - failure_time) < AVOIDANCE_SECONDS
     return False
 
 
@@ -193,7 +197,7 @@ class StallDetector:
             self._comparison_time = now
             for endpoint in self._other_endpoints:
                 MONITOR.start_probe(endpoint, self._send_probe)
-        return any(
+        return now - self._probe_time >= MIN_STALLED_PROBE_SECONDS and any(
             state.probe_end_time > self._probe_time
             and now - self._probe_time > STALLED_PROBE_FACTOR * state.probe_seconds
             for state in map(MONITOR.get_state, self._other_endpoints)

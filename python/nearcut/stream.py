@@ -108,7 +108,7 @@ class QueryRun:
         connection, log = self.job.connection, self.job.log
         gateway_count = len(connection.config.endpoints)
         policy = ReconnectPolicy(gateway_count)
-        gateway_index = connection.gateway_index
+        gateway_index = connection.get_first_gateway()
         for try_index in itertools.count():
             was_accepted = self.job.cursor is not None
             query_try = QueryTry(self.job, gateway_index, policy.stall_timeout_seconds)

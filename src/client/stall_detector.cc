@@ -11,6 +11,8 @@ namespace {
 constexpr int kIdleTimePerAge = 2;
 /// A gateway is stalled if its probe takes this multiple of the time of another gateway's.
 constexpr int kStalledProbeFactor = 3;
+/// A busy gateway needs tens of milliseconds for a handshake at times, and another may not.
+constexpr std::chrono::milliseconds kMinStalledProbeTime{100};
 constexpr std::size_t kComparedGatewayCount = 2;
 
 }  // namespace
@@ -36,9 +38,10 @@ bool StallDetector::detect_stall() {
          probes_.size() < std::min(1 + kComparedGatewayCount, endpoints_.size())) {
     start_probe((index_ + probes_.size()) % endpoints_.size());
   }
-  return std::any_of(std::next(probes_.begin()), probes_.end(), [&](const Probe& probe) {
-    return is_answered(probe) && elapsed > kStalledProbeFactor * probe.latency.load();
-  });
+  return elapsed >= kMinStalledProbeTime &&
+         std::any_of(std::next(probes_.begin()), probes_.end(), [&](const Probe& probe) {
+           return is_answered(probe) && elapsed > kStalledProbeFactor * probe.latency.load();
+         });
 }
 
 void StallDetector::start_probe(std::size_t index) {

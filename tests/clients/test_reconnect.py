@@ -1,13 +1,23 @@
 """How the clients choose, leave and retry gateways."""
 
 import json
+import os
 import socket
+import time
 from pathlib import Path
 
 import pytest
 
 import nearcut
-from nearcut.gateway_monitor import MONITOR, StallDetector, has_failed_recently
+from nearcut.config import ClientConfig
+from nearcut.connection import Connection
+from nearcut.gateway_monitor import (
+    MONITOR,
+    StallDetector,
+    get_failure_path,
+    has_failed_recently,
+    record_gateway_failure,
+)
 from nearcut.reconnect import Cause, ReconnectPolicy, TryProgress, classify_error
 
 VECTORS = json.loads((Path(__file__).parents[1] / "fixtures/reconnect_vectors.json").read_text())
@@ -100,3 +110,17 @@ def test_a_large_query_begins_with_a_progress_frame_that_ends_the_probes(cluster
         next(stream)
         assert detectors
         assert list(stream)
+
+
+def test_an_open_client_leaves_a_gateway_that_another_one_saw_fail(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    endpoints = ("http://127.0.0.1:1", "http://127.0.0.1:2")
+    connection = Connection(ClientConfig(endpoints, "token"))
+    first_index = connection.get_first_gateway()
+    assert connection.get_first_gateway() == first_index
+
+    record_gateway_failure(endpoints[first_index])
+    # The file system's clock is coarser than time.time().
+    os.utime(get_failure_path(endpoints[first_index]), (time.time() + 1,) * 2)
+
+    assert connection.get_first_gateway() == 1 - first_index
