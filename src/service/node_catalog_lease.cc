@@ -1,8 +1,10 @@
 #include "service/node_catalog_lease.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ctime>
 #include <future>
+#include <random>
 
 #include "catalog/records/data_catalog.h"
 #include "catalog/replication/backup.h"
@@ -36,6 +38,20 @@ constexpr milliseconds kWatchPollInterval{1};
 /// Bounds the queue of a witness whose disk is blocked.
 constexpr int kMaxPendingStoreCount = 1024;
 constexpr int kMinFounderCount = 2;
+/// A publisher connects to every gateway, so a node that collects garbage first waits for the
+/// publication of another node (journal/design/catalog-relays.md).
+constexpr milliseconds kPublicationDelayPerNode{10};
+constexpr milliseconds kMaxPublicationDelay{4000};
+constexpr int kPollCountPerPublicationDelay = 8;
+
+/// The density grows exponentially up to `max_delay`, so that the first of `node_count` nodes that
+/// wait together is usually well ahead of most others.
+nanoseconds draw_suppression_delay(nanoseconds max_delay, std::size_t node_count) {
+  const auto count = static_cast<double>(node_count + 1);
+  std::random_device device;
+  const double rank = std::uniform_real_distribution(1.0, count)(device);
+  return std::chrono::duration_cast<nanoseconds>(max_delay * (std::log(rank) / std::log(count)));
+}
 
 tl::unexpected<Error> make_diverged_error(const std::string& write_id) {
   return make_error(ErrorCode::unavailable, "etcd does not confirm the catalog write '{}'",
@@ -136,26 +152,52 @@ Status NodeCatalogLease::publish_writes() {
   const std::string write_id = catalog_.get_label().write_id;
   NEARCUT_RETURN_IF_ERROR(protocol_.publish_writes());
   save_first_configuration();
+  return check_write_retained(write_id);
+}
+
+/// After a rollback, a copy from another node may have replaced the cache's unpublished writes.
+Status NodeCatalogLease::check_write_retained(const std::string& write_id) {
   if (write_id.empty()) {
     return {};
   }
-  // After a rollback, a copy from another node may have replaced the cache's unpublished writes.
   NEARCUT_ASSIGN_OR_RETURN(const auto entry,
                            etcd_.get_key(std::string(kCatalogHistoryPrefix) + write_id));
   return entry ? Status{} : make_diverged_error(write_id);
 }
 
 Status NodeCatalogLease::publish_cache() {
-  const std::int64_t write_revision = catalog_.get_label().revision;
-  if (const auto view = get_view(); view->publications.get_revision() >= write_revision) {
-    const Transaction completion = make_completion_transaction(view->publications.get_last());
-    NEARCUT_ASSIGN_OR_RETURN(const auto entry, etcd_.get_key(completion.puts.front().key));
-    if (entry && entry->value == completion.puts.front().value) {
-      // etcd may have been rolled back to that publication.
-      return confirm_catalog();
+  const CatalogLabel label = catalog_.get_label();
+  const std::size_t node_count = membership_.get_members()->size();
+  const nanoseconds max_delay =
+      std::min<nanoseconds>(kMaxPublicationDelay, kPublicationDelayPerNode * node_count);
+  const nanoseconds start_time = get_time();
+  const nanoseconds own_delay = draw_suppression_delay(max_delay, node_count);
+  // The first known publication that follows the write.
+  std::optional<Publication> publication;
+  for (bool has_waited = false;; has_waited = true) {
+    const auto view = get_view();
+    if (!publication || !view->publications.lists_publication(*publication)) {
+      publication = view->publications.get_revision() >= label.revision
+                        ? std::optional(view->publications.get_last())
+                        : std::nullopt;
     }
+    if (publication) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto completions,
+                               etcd_.get_prefix(kCompletionPrefix).and_then(parse_completions));
+      if (view->publications.is_complete(*publication, completions)) {
+        NEARCUT_RETURN_IF_ERROR(has_waited ? check_write_retained(label.write_id) : Status{});
+        // etcd may have been rolled back to that publication.
+        return confirm_catalog();
+      }
+    }
+    const nanoseconds remaining_time =
+        start_time + own_delay + (publication ? max_delay : nanoseconds()) - get_time();
+    if (remaining_time <= nanoseconds()) {
+      break;
+    }
+    sleep_for(std::min(remaining_time, max_delay / kPollCountPerPublicationDelay));
   }
-  return publish_writes();
+  return publish_writes().and_then([&] { return check_write_retained(label.write_id); });
 }
 
 nanoseconds NodeCatalogLease::get_time() {

@@ -56,6 +56,7 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
                   std::chrono::milliseconds timeout, const ResponseHandler& on_response) override;
 
   Status renew_expired_lease();
+  [[nodiscard]] Status check_write_retained(const std::string& write_id);
   void save_first_configuration();
   void serve_request(const IncomingMessage& message, const Rpc::Responder& respond);
   Result<RpcResponse> serve_catalog(const IncomingMessage& message);

@@ -39,6 +39,14 @@ bool PublicationChain::covers_publication(const Publication& last) const {
   return last.index <= dropped_count_ || lists_publication(last);
 }
 
+bool PublicationChain::is_complete(const Publication& publication,
+                                   const std::vector<Publication>& completions) const {
+  return lists_publication(publication) &&
+         std::ranges::any_of(completions, [&](const Publication& completion) {
+           return completion.index >= publication.index && lists_publication(completion);
+         });
+}
+
 Transaction PublicationChain::append_publication() const {
   const std::int64_t drop_count = is_full() ? kMaxLength / 2 : 0;
   StoredPublications stored;

@@ -45,6 +45,10 @@ class PublicationChain {
   /// Returns whether this state has every complete publication of one that ends with `last`.
   [[nodiscard]] bool covers_publication(const Publication& last) const;
 
+  /// Returns whether `publication` is listed, and it or a later listed one is in `completions`.
+  [[nodiscard]] bool is_complete(const Publication& publication,
+                                 const std::vector<Publication>& completions) const;
+
   /// If true, get_last() must be complete before the transaction of append_publication() is sent,
   /// because that drops the older half of the chain.
   [[nodiscard]] bool is_full() const { return ids_.size() >= kMaxLength; }

@@ -22,6 +22,23 @@ TEST(PublicationTest, TransactionThatIsRepeatedAfterARollbackIsAnotherPublicatio
   EXPECT_FALSE(PublicationChain::parse_entry(&entry).covers_publication(lost));
 }
 
+TEST(PublicationTest, OnlyItselfOrADescendantCompletesAPublication) {
+  const auto get_last = [](const CatalogSnapshot& snapshot) {
+    return PublicationChain::find_in_entries(snapshot.entries).get_last();
+  };
+  const CatalogSnapshot ancestor = append_publication({}, 1);
+  const CatalogSnapshot own = append_publication(ancestor, 2);
+  const CatalogSnapshot descendant = append_publication(own, 3);
+  const CatalogSnapshot sibling = append_publication(ancestor, 4);
+  const auto chain = PublicationChain::find_in_entries(descendant.entries);
+
+  EXPECT_TRUE(chain.is_complete(get_last(own), {get_last(own)}));
+  EXPECT_TRUE(chain.is_complete(get_last(own), {get_last(ancestor), get_last(descendant)}));
+  EXPECT_FALSE(chain.is_complete(get_last(own), {get_last(ancestor), get_last(sibling),
+                                                 get_last(append_publication(sibling, 5))}));
+  EXPECT_FALSE(chain.is_complete(get_last(sibling), {get_last(descendant)}));
+}
+
 TEST(PublicationTest, CacheAdoptsNoCopyOfAnotherBranch) {
   // The cache is not started, so it sends etcd no request.
   EtcdClient etcd({.endpoints = {""}});
