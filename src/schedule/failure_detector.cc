@@ -8,6 +8,9 @@ namespace {
 
 /// Bounds the ping rate of a node with hundreds of peers.
 constexpr std::int64_t kMaxPingsPerHeartbeatTimeout = 125;
+/// Among hundreds of busy hosts, one pauses for a heartbeat timeout every few seconds. The timeout
+/// therefore grows with the ping interval, up to this factor (journal/design/false-suspicion.md).
+constexpr int kMaxClusterSizeFactor = 3;
 /// How long a peer's state is kept for the next job.
 constexpr Time kRetentionTime = std::chrono::seconds(30);
 constexpr double kMaxTimeoutFactor = 16;
@@ -100,6 +103,13 @@ void FailureDetector::record_work(const std::string& node_id, Time duration, Tim
   }
 }
 
+void FailureDetector::record_ping(Time ping_interval, Time now) {
+  if (ping_interval >= received_ping_interval_) {
+    received_ping_interval_ = ping_interval;
+    received_ping_expiry_time_ = now + 2 * ping_interval;
+  }
+}
+
 void FailureDetector::record_pong(const std::string& node_id, Time now) {
   MonitoredPeer* peer = find_peer(node_id);
   if (peer == nullptr) {
@@ -156,6 +166,7 @@ std::vector<std::string> FailureDetector::handle_tick(Time now) {
   // A late tick means that this node did not run, which is no evidence against its peers.
   const Time own_stall = std::max(Time{}, now - tick_time_.value_or(now) - options_.tick_interval);
   tick_time_ = now;
+  received_ping_interval_ = now < received_ping_expiry_time_ ? received_ping_interval_ : Time{};
   round_trip_time_ -= round_trip_time_ / kRoundTripDecayTicks;
   std::erase_if(monitored_peers_, [&](const auto* entry) {
     MonitoredPeer& peer = *entry->second;
@@ -193,8 +204,11 @@ FailureDetector::MonitoredPeer* FailureDetector::find_peer(const std::string& no
 }
 
 Time FailureDetector::get_timeout(const MonitoredPeer& peer) const {
-  return std::chrono::duration_cast<Time>(options_.tuning.heartbeat_timeout * 0.75 *
-                                          peer.timeout_factor) +
+  const Time min_timeout = options_.tuning.heartbeat_timeout;
+  const Time timeout = std::clamp(std::max(get_ping_interval(), received_ping_interval_),
+                                  min_timeout, kMaxClusterSizeFactor * min_timeout);
+  return std::chrono::duration_cast<Time>(0.75 * std::max<std::chrono::duration<double>>(
+                                                     timeout, min_timeout * peer.timeout_factor)) +
          2 * round_trip_time_;
 }
 

@@ -64,6 +64,8 @@ class FailureDetector {
   void record_latency(const std::string& node_id, Time latency, Time expected_latency, Time now);
   void record_work(const std::string& node_id, Time duration, Time expected_duration, Time now);
 
+  /// `ping_interval` is the sender's get_ping_interval().
+  void record_ping(Time ping_interval, Time now);
   void record_pong(const std::string& node_id, Time now);
   void record_relayed_answer(const std::string& node_id, Time now);
   /// A payload shows that the peer's link is busy, not broken.
@@ -118,6 +120,9 @@ class FailureDetector {
   std::optional<Time> tick_time_;
   /// The decaying maximum over all peers.
   Time round_trip_time_{};
+  /// The longest that a peer has stated recently, which tells a worker the size of the cluster.
+  Time received_ping_interval_{};
+  Time received_ping_expiry_time_{};
   LatencyWindow response_times_;
   std::size_t suspected_count_ = 0;
 };

@@ -69,7 +69,9 @@ class Scheduler::Implementation {
       handle_transfer_progress(node_id);
     }
     if (envelope.has_ping_interval_milliseconds()) {
-      worker_.handle_ping(node_id, milliseconds(envelope.ping_interval_milliseconds()));
+      const milliseconds ping_interval(envelope.ping_interval_milliseconds());
+      worker_.handle_ping(node_id, ping_interval);
+      context_.peers.record_ping(ping_interval, context_.now);
       wire::Envelope reply;
       *reply.mutable_pong() = worker_.get_load();
       link_queue_.read_tags(node_id, envelope);

@@ -78,6 +78,9 @@ struct JobIdentity {
   /// The partitions of one query have equal values, and different `job_id`s. On every node they
   /// have one fair share, and are not concurrent jobs. Empty for a job without partitions.
   std::string group_id;
+  /// Equal for the jobs, of any user, that may take each other's roots. Empty if the job takes
+  /// none.
+  std::string reuse_id;
 };
 
 /// An admitted job that this node is to coordinate.
@@ -292,6 +295,8 @@ class SchedulerHost {
   virtual void deliver_result_frame(CoordinatorId coordinator_id, Block frame) = 0;
   /// Follows the job's last frame. Not called after Scheduler::stop_job().
   virtual void finish_job(CoordinatorId coordinator_id, JobOutcome outcome) = 0;
+  /// Explains an event that repeats work, for the node's log.
+  virtual void log_event(const std::string& /*message*/) {}
 };
 
 enum class StopMode : std::uint8_t {

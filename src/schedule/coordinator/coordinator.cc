@@ -63,7 +63,7 @@ void Coordinator::handle_report(const std::string& node_id, const wire::Report& 
   }
   if (report.session_state() != wire::Report::OPEN) {
     session->excluded_until = job_.node.now + job_.node.options.tick_interval;
-    drop_session(*session);
+    drop_session(*session, "it ended the session");
     return;
   }
   session->is_confirmed = session->was_confirmed = true;
@@ -90,7 +90,7 @@ void Coordinator::handle_result_frame(const std::string& node_id, const wire::Fr
                            "segment {} gave different values",
                            job_.description.get_tile_index(execution->subtree.segment_id))});
   } else if (!segments_.handle_result_frame(*execution, header, std::move(frame))) {
-    drop_session(*execution->route.node);
+    drop_session(*execution->route.node, "a result frame was lost");
   }
 }
 
@@ -101,7 +101,7 @@ void Coordinator::handle_result_frame_released() {
 
 void Coordinator::handle_disconnect(const std::string& node_id) {
   if (Session* session = job_.sessions.find_session(node_id)) {
-    drop_session(*session);
+    drop_session(*session, "the connection was lost");
   }
 }
 
@@ -112,7 +112,7 @@ void Coordinator::handle_tick() {
   has_input_ = true;
   for (auto& [node_id, session] : job_.sessions.get_sessions()) {
     if (session.peer->suspected_since) {
-      drop_session(session);
+      drop_session(session, "it does not answer");
     }
   }
   if (job_.sessions.is_batched() && job_.node.scan_job_count > 1) {
@@ -218,7 +218,11 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
     case wire::Event::kMeasurement:
       add_to_statistics(job_.description.get_chain_profile(), event.measurement(), session.node_id,
                         session.is_compute_node, job_.statistics);
-      job_.pending_measurements.add_measurement(event.measurement());
+      job_.pending_measurements.add_measurement(
+          event.measurement(),
+          job_.executions.find_execution(event.measurement().execution_id()) == nullptr
+              ? std::optional(job_.node.now + job_.node.options.tuning.heartbeat_timeout)
+              : std::nullopt);
       // Work that skipped input says nothing about its node or the cost of its filters.
       if (event.measurement().cached_bytes() == 0) {
         speeds_.add_measurement(session, event.measurement());
@@ -334,14 +338,19 @@ void Coordinator::handle_link_failure(Session& reporter, Session& unreachable) {
   suspect.excluded_until =
       job_.node.now + job_.node.options.tuning.link_exclusion_time *
                           (1 << std::min(suspect.link_failure_count - 1, kMaxExclusionDoublings));
-  drop_session(suspect);
+  drop_session(suspect, "its link to another node failed");
 }
 
-void Coordinator::drop_session(Session& session) {
+void Coordinator::drop_session(Session& session, std::string_view reason) {
   if (session.session_id == 0) {
     return;
   }
   has_input_ = true;
+  if (session.execution_count > 0 && !job_.request.identity.is_small) {
+    job_.node.host.log_event(fmt::format("job_id={}: node '{}' loses {} executions, because {}",
+                                         job_.request.identity.group_id, session.node_id,
+                                         session.execution_count, reason));
+  }
   job_.sessions.close_session(session, StopMode::keep_partials);
   segments_.handle_node_lost(session);
   const Error cause{ErrorCode::unavailable,
@@ -355,8 +364,16 @@ void Coordinator::drop_session(Session& session) {
 
 void Coordinator::replace_lagging_combiner() {
   if (Session* combiner = segments_.select_lagging_combiner()) {
+    // A queued task has lost nothing, and as a retry it could not join a shared scan.
+    for (const ExecutionId execution_id : job_.executions.list_executions(*combiner)) {
+      const Execution* execution = job_.executions.find_execution(execution_id);
+      if (execution != nullptr && execution->kind == ExecutionKind::task &&
+          !execution->is_started && !combiner->is_compute_node && !job_.request.identity.is_small) {
+        fail_execution(*execution, /*failed_node=*/nullptr, {});
+      }
+    }
     // The node lists its partials in the new session, and other combiners restore them.
-    drop_session(*combiner);
+    drop_session(*combiner, "it combines partials too slowly");
     job_.sessions.open_session(*combiner);
   }
 }

@@ -50,7 +50,7 @@ class Coordinator {
   void fail_execution(const Execution& execution, const Session* failed_node, const Error& cause);
   /// Excludes one end of a broken link between two nodes that both answer the coordinator.
   void handle_link_failure(Session& reporter, Session& unreachable);
-  void drop_session(Session& session);
+  void drop_session(Session& session, std::string_view reason);
   void replace_lagging_combiner();
   /// Returns true if so many nodes are unreachable that the fault is probably this node's.
   [[nodiscard]] bool check_isolation();

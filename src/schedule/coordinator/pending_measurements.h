@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -14,7 +15,10 @@ class PendingMeasurements {
  public:
   /// Awaits the stages that none of the task's `executions` has measured, until `deadline`.
   void add_task(TaskId task, std::span<const Execution* const> executions, Time deadline);
-  void add_measurement(const wire::Measurement& measurement);
+  /// A task that has moved can still finish on its earlier node, whose execution is released. Such
+  /// a measurement is kept until `retention_deadline`, because the task's partial may follow.
+  void add_measurement(const wire::Measurement& measurement,
+                       std::optional<Time> retention_deadline);
   void remove_expired_tasks(Time now);
   /// Ignores the tasks of silent nodes.
   [[nodiscard]] bool has_tasks() const;
@@ -24,6 +28,8 @@ class PendingMeasurements {
     /// Two nodes measure the stages of a task that is cut.
     bool is_first_measured = false;
     bool is_last_measured = false;
+    /// False for a retained measurement.
+    bool is_awaited = false;
     std::vector<const Peer*> peers;
     Time deadline{};
   };
