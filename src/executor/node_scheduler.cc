@@ -161,6 +161,8 @@ void NodeScheduler::update_metrics(const SchedulerMetrics& metrics,
   executor_.sample_activity(/*has_queued_work=*/metrics.queued_work_count > 0,
                             /*is_prefetching=*/prefetcher_.is_waiting_for_disk(),
                             scheduler_.update_cpu_time(network_cpu_time));
+  const bool is_busy = executor_.has_active_large_work() || prefetcher_.is_waiting_for_disk();
+  query_work_ = is_busy ? context_.background_pacer.begin_query_work() : nullptr;
   const std::scoped_lock lock(metrics_mutex_);
   metrics_ = metrics;
   const std::size_t block_bytes = take_peak_block_bytes();
@@ -218,7 +220,10 @@ void NodeScheduler::send_message(const std::string& node_id, std::string message
 
 void NodeScheduler::send_payload(const std::string& node_id, std::string message,
                                  std::shared_ptr<const Block> payload, SendToken token) {
-  const auto on_sent = [this, token](const Status&) {
+  const auto on_sent = [this, token,
+                        query_work = token.is_small ? nullptr
+                                                    : context_.background_pacer.begin_query_work()](
+                           const Status&) {
     scheduler_.post_input([token](Scheduler& scheduler) { scheduler.handle_payload_sent(token); });
   };
   context_.transport.send(node_id,
@@ -235,8 +240,10 @@ void NodeScheduler::prepare_job(std::shared_ptr<const JobIdentity> identity,
     });
     return;
   }
-  const auto on_planned = [this, job_id = identity->job_id](const PlanService::RebuildResult& job) {
-    if (!job) {
+  const auto on_planned = [this, job_id = identity->job_id, requester = std::weak_ptr(identity)](
+                              const PlanService::RebuildResult& job) {
+    // A short query can end before a node that got none of its tasks has derived the plan.
+    if (!job && !requester.expired()) {
       log_warning("job_id={}: cannot derive the plan: {}", job_id, job.error().message);
     }
     const auto input = [job_id, job](Scheduler& scheduler) {
@@ -273,6 +280,8 @@ void NodeScheduler::resume_work(WorkId work_id) {
 void NodeScheduler::deliver_result_frame(CoordinatorId coordinator_id, Block frame) {
   channels_.at(coordinator_id)->push_event(std::move(frame));
 }
+
+void NodeScheduler::log_event(const std::string& message) { log_info("{}", message); }
 
 void NodeScheduler::finish_job(CoordinatorId coordinator_id, JobOutcome outcome) {
   if (!outcome.status && outcome.status.error().code == ErrorCode::unavailable) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "base/background_pacer.h"
 #include "executor/job_channel.h"
 #include "executor/job_retention.h"
 #include "executor/plan_service.h"
@@ -76,6 +77,7 @@ class NodeScheduler final : private SchedulerHost {
   void start_merge(MergeRequest request) override { executor_.start_merge(std::move(request)); }
   void deliver_result_frame(CoordinatorId coordinator_id, Block frame) override;
   void finish_job(CoordinatorId coordinator_id, JobOutcome outcome) override;
+  void log_event(const std::string& message) override;
 
   NodeContext& context_;
   const DataService& data_;
@@ -89,6 +91,7 @@ class NodeScheduler final : private SchedulerHost {
   JobRetention retention_{context_, scheduler_};
   std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;
   std::set<CoordinatorId> large_coordinator_ids_;
+  BackgroundPacer::QueryWork query_work_;
   std::atomic<bool> is_tick_pending_ = false;
   mutable std::mutex metrics_mutex_;
   SchedulerMetrics metrics_;

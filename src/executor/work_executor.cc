@@ -156,6 +156,12 @@ RunningWork* WorkExecutor::find_work(WorkId work_id) {
   return entry == running_work_.end() ? nullptr : &entry->second.work;
 }
 
+bool WorkExecutor::has_active_large_work() const {
+  return std::ranges::any_of(running_work_, [](const auto& entry) {
+    return !entry.second.is_small && !entry.second.work.is_waiting_for_output();
+  });
+}
+
 void WorkExecutor::sample_activity(bool has_queued_work, bool is_prefetching,
                                    std::chrono::nanoseconds scheduler_cpu_time) {
   const auto is_sending = [](const auto& entry) {

@@ -25,6 +25,9 @@ class WorkExecutor {
 
   [[nodiscard]] CpuScheduler& get_cpu_scheduler() { return cpu_scheduler_; }
 
+  /// Returns true if work of a large query runs and does not wait for its output to be taken.
+  [[nodiscard]] bool has_active_large_work() const;
+
   [[nodiscard]] ActivityMonitor& get_activity_monitor() { return activity_monitor_; }
   /// Call it on every tick.
   void sample_activity(bool has_queued_work, bool is_prefetching,

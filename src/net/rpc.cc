@@ -1,7 +1,6 @@
 #include "net/rpc.h"
 
 #include <cstring>
-#include <future>
 #include <map>
 #include <optional>
 
@@ -41,31 +40,6 @@ std::optional<Trailer> remove_trailer(std::string& header) {
 tl::unexpected<Error> make_timeout_error(const NodeId& peer, std::chrono::milliseconds timeout) {
   return make_error(ErrorCode::unavailable, "node '{}' did not answer within {} ms", peer,
                     timeout.count());
-}
-
-std::future<Result<IncomingMessage>> start_call(Rpc& rpc, const NodeId& peer,
-                                                OutgoingMessage request,
-                                                std::chrono::milliseconds timeout) {
-  const auto promise = std::make_shared<std::promise<Result<IncomingMessage>>>();
-  auto future = promise->get_future();
-  rpc.call(peer, std::move(request), timeout, [promise](Result<IncomingMessage> response) {
-    promise->set_value(std::move(response));
-  });
-  return future;
-}
-
-Result<IncomingMessage> wait_for_response(std::future<Result<IncomingMessage>> response,
-                                          const NodeId& peer,
-                                          const Rpc::SilenceCheck& check_silence) {
-  // Counting intervals omits the time for which this process was paused.
-  for (auto wait_time = kSilenceCheckInterval;
-       check_silence && response.wait_for(kSilenceCheckInterval) == std::future_status::timeout;
-       wait_time += kSilenceCheckInterval) {
-    if (check_silence(peer, wait_time)) {
-      return make_timeout_error(peer, wait_time);
-    }
-  }
-  return response.get();
 }
 
 void send_response(Transport& transport, const NodeId& caller, Trailer trailer,
@@ -207,10 +181,30 @@ void Rpc::call(const NodeId& peer, OutgoingMessage request, std::chrono::millise
   });
 }
 
+Rpc::PendingResponse Rpc::start_call(const NodeId& peer, OutgoingMessage request,
+                                     std::chrono::milliseconds timeout) {
+  const auto promise = std::make_shared<std::promise<Result<IncomingMessage>>>();
+  auto future = promise->get_future();
+  call(peer, std::move(request), timeout,
+       [promise](Result<IncomingMessage> response) { promise->set_value(std::move(response)); });
+  return future;
+}
+
+Result<IncomingMessage> Rpc::wait_for_response(const NodeId& peer, PendingResponse response) const {
+  // Counting intervals omits the time for which this process was paused.
+  for (auto wait_time = kSilenceCheckInterval;
+       check_silence_ && response.wait_for(kSilenceCheckInterval) == std::future_status::timeout;
+       wait_time += kSilenceCheckInterval) {
+    if (check_silence_(peer, wait_time)) {
+      return make_timeout_error(peer, wait_time);
+    }
+  }
+  return response.get();
+}
+
 Result<IncomingMessage> Rpc::call_and_wait(const NodeId& peer, OutgoingMessage request,
                                            std::chrono::milliseconds timeout) {
-  return wait_for_response(start_call(*this, peer, std::move(request), timeout), peer,
-                           check_silence_);
+  return wait_for_response(peer, start_call(peer, std::move(request), timeout));
 }
 
 std::vector<Result<IncomingMessage>> Rpc::call_all_and_wait(const std::vector<NodeId>& peers,
@@ -226,14 +220,13 @@ std::vector<Result<IncomingMessage>> Rpc::call_all_and_wait(const std::vector<No
 
 std::vector<Result<IncomingMessage>> Rpc::call_all_and_wait(
     std::vector<std::pair<NodeId, OutgoingMessage>> requests, std::chrono::milliseconds timeout) {
-  std::vector<std::future<Result<IncomingMessage>>> futures;
+  std::vector<PendingResponse> futures;
   for (auto& [peer, request] : requests) {
-    futures.push_back(start_call(*this, peer, std::move(request), timeout));
+    futures.push_back(start_call(peer, std::move(request), timeout));
   }
   std::vector<Result<IncomingMessage>> responses;
   for (std::size_t index = 0; index < requests.size(); ++index) {
-    responses.push_back(
-        wait_for_response(std::move(futures[index]), requests[index].first, check_silence_));
+    responses.push_back(wait_for_response(requests[index].first, std::move(futures[index])));
   }
   return responses;
 }

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <future>
 #include <memory>
 #include <string>
 #include <vector>
@@ -30,6 +31,7 @@ class Rpc {
   /// Runs on the loop, so it passes blocking work to another thread.
   using Handler = std::function<void(IncomingMessage request, Responder respond)>;
   using ResponseCallback = std::function<void(Result<IncomingMessage>)>;
+  using PendingResponse = std::future<Result<IncomingMessage>>;
   /// Returns true if `peer`, whose response is `wait_time` overdue, answers nothing else either.
   using SilenceCheck = std::function<bool(const NodeId& peer, std::chrono::nanoseconds wait_time)>;
 
@@ -51,6 +53,12 @@ class Rpc {
   /// The blocking form of call(). Not for the loop's thread.
   [[nodiscard]] Result<IncomingMessage> call_and_wait(const NodeId& peer, OutgoingMessage request,
                                                       std::chrono::milliseconds timeout);
+
+  /// The two halves of call_and_wait().
+  [[nodiscard]] PendingResponse start_call(const NodeId& peer, OutgoingMessage request,
+                                           std::chrono::milliseconds timeout);
+  [[nodiscard]] Result<IncomingMessage> wait_for_response(const NodeId& peer,
+                                                          PendingResponse response) const;
 
   /// Calls all `peers` concurrently and returns their results in the same order.
   [[nodiscard]] std::vector<Result<IncomingMessage>> call_all_and_wait(

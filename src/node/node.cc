@@ -5,6 +5,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/background_pacer.h"
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/thread.h"
@@ -132,6 +133,7 @@ class Node {
   NodeRecord record_;
   NodeMemory memory_{layout_};
   std::jthread heap_thread_{trim_heap_periodically, config_.memory_bytes};
+  BackgroundPacer background_pacer_{config_.min_repair_bytes_per_second};
   EventLoop loop_{"network"};
   EtcdClient etcd_{make_etcd_options(config_)};
   TlsContext transport_tls_;
@@ -304,7 +306,7 @@ Status Node::start_services() {
   authenticator_.emplace(config_, *catalog_, *catalog_lease_);
   context_.emplace(NodeContext{config_, record_, memory_, loop_, *transport_, *rpc_, *http_server_,
                                etcd_, *catalog_, *membership_, *catalog_lease_, metrics_, disks_,
-                               relay_client_.get()});
+                               background_pacer_, relay_client_.get()});
   services_.push_back(create_status_service(*context_, services_));
   services_.push_back(create_user_service(*context_));
   NEARCUT_RETURN_IF_ERROR(create_services(*context_, services_));

@@ -52,7 +52,7 @@ class StorageService final : public Service {
   VersionResolver& resolver_;
   const Reservation cache_memory_;
   const std::unique_ptr<SegmentStore> store_;
-  WriteMeter repair_meter_{node_.config.repair_bytes_per_second};
+  WriteMeter repair_meter_{node_.config.repair_bytes_per_second, &node_.background_pacer};
   const ShardCopier::Dependencies copying_{node_.self.id,       node_.rpc, catalog_,
                                            node_.memory.ingest, *store_,   node_.memory.read};
   const VersionLoader load_version_ = resolver_.get_loader();

@@ -26,6 +26,11 @@ DiskClient take_disk_client(IncomingMessage& message) {
   return client;
 }
 
+bool yields_to_queries(const IncomingMessage& message) {
+  return message.type == kFetchShards &&
+         parse_header<ShardRequest>(message).map(&ShardRequest::yields_to_queries).value_or(false);
+}
+
 }  // namespace
 
 std::string encode_read_header(ByteSpan request) {
@@ -47,16 +52,40 @@ ReadServer::ReadServer(NodeContext& node, SegmentStore& store, BadShardHandler r
                                            2 * (store.get_disks().get_disks().size() - 1));
   }
   for (const MessageType type : {kReadChunks, kFetchShards}) {
-    node.rpc.set_handler(type, [this](IncomingMessage message, Rpc::Responder respond) {
-      const DiskClient client = take_disk_client(message);
-      const QueueKey key(message.sender, client.io_class);
-      queues_[key].requests.push_back({std::move(message), std::move(respond), client});
-      dispatch_requests(key);
-    });
+    node.rpc.set_handler(type, std::bind_front(&ReadServer::accept_request, this));
   }
 }
 
-void ReadServer::stop() { std::ranges::for_each(pools_, &ThreadPool::stop); }
+void ReadServer::stop() {
+  stop_source_.request_stop();
+  pacing_thread_.stop();
+  std::ranges::for_each(pools_, &ThreadPool::stop);
+}
+
+void ReadServer::accept_request(IncomingMessage message, Rpc::Responder respond) {
+  BackgroundPacer& pacer = node_.background_pacer;
+  const DiskClient client = take_disk_client(message);
+  Request request{std::move(message), std::move(respond), client,
+                  client.io_class == IoClass::bulk ? pacer.begin_query_work() : nullptr};
+  const auto now = BackgroundPacer::Clock::now();
+  const auto start_time =
+      yields_to_queries(request.message) ? pacer.schedule_transfer(kShardPieceBytes, now) : now;
+  if (start_time == now) {
+    enqueue_request(std::move(request));
+    return;
+  }
+  pacing_thread_.post([this, start_time, request = std::move(request)]() mutable {
+    node_.background_pacer.wait_for_turn(start_time, stop_source_.get_token());
+    node_.loop.post(
+        [this, request = std::move(request)]() mutable { enqueue_request(std::move(request)); });
+  });
+}
+
+void ReadServer::enqueue_request(Request request) {
+  const QueueKey key(request.message.sender, request.client.io_class);
+  queues_[key].requests.push_back(std::move(request));
+  dispatch_requests(key);
+}
 
 void ReadServer::dispatch_requests(const QueueKey& key) {
   PeerQueue& queue = queues_[key];
@@ -86,7 +115,7 @@ void ReadServer::serve_request(const Request& request) {
   if (response) {
     const std::size_t reply_bytes = response->payload.get_bytes().size();
     response->lane = reply_bytes <= kMaxInteractiveReplyBytes ? Lane::interactive : Lane::bulk;
-    response->on_sent = [this, key, reservation](const Status&) {
+    response->on_sent = [this, key, reservation, query_work = request.query_work](const Status&) {
       reservation->shrink_to(0);
       finish_request(key);
     };

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "base/background_pacer.h"
 #include "base/thread.h"
 #include "scan/read_service.h"
 #include "service/context.h"
@@ -30,6 +31,7 @@ class ReadServer {
     IncomingMessage message;
     Rpc::Responder respond;
     DiskClient client;
+    BackgroundPacer::QueryWork query_work;
   };
 
   using QueueKey = std::pair<NodeId, IoClass>;
@@ -39,7 +41,9 @@ class ReadServer {
     std::size_t active_count = 0;
   };
 
-  /// These two and `queues_` belong to the event loop.
+  /// These and `queues_` belong to the event loop.
+  void accept_request(IncomingMessage message, Rpc::Responder respond);
+  void enqueue_request(Request request);
   void dispatch_requests(const QueueKey& key);
   void finish_request(const QueueKey& key);
 
@@ -54,6 +58,9 @@ class ReadServer {
   std::map<QueueKey, PeerQueue> queues_;
   /// Indexed by IoClass, so that no request waits for a thread of a lower class.
   std::deque<ThreadPool> pools_;
+  std::stop_source stop_source_;
+  /// Holds the requests of repairs, in the order of their start times, without their memory.
+  ThreadPool pacing_thread_{"repair-pacing", 1};
 };
 
 }  // namespace nearcut

@@ -1,10 +1,11 @@
 #include "replica/shard_copier.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 
+#include "base/background_pacer.h"
 #include "base/log.h"
-#include "base/thread.h"
 #include "replica/data_messages.h"
 
 namespace nearcut {
@@ -14,6 +15,8 @@ constexpr std::size_t kMaxQueuedShardCount = 512;
 /// A busy hard disk must be able to open this many files within kFetchTimeout.
 constexpr std::size_t kMaxShardsPerRequest = 64;
 constexpr std::chrono::seconds kFetchTimeout{10};
+/// Further requests for one shard, so that the source's disk, the link and this node work at once.
+constexpr std::size_t kMaxReadAheadPieceCount = 3;
 
 /// Makes `source` verify and repair its file, which it sends without reading its checksums.
 void request_verification(Rpc& rpc, const NodeId& source, const ShardKey& key) {
@@ -113,8 +116,9 @@ Status ShardCopier::copy_from_node(const NodeId& source, std::span<const QueuedS
         node_.memory.reserve_bytes(2 * kShardPieceBytes, kIngestMemoryTimeout));
     NEARCUT_RETURN_IF_ERROR(check_running());
     const auto start_time = std::chrono::steady_clock::now();
-    const Result<Piece> piece = fetch_piece(
-        source, shards.first(std::min(shards.size(), kMaxShardsPerRequest)), /*offset=*/0);
+    const auto requested_shards = shards.first(std::min(shards.size(), kMaxShardsPerRequest));
+    const Result<Piece> piece = receive_piece(
+        source, request_piece(source, requested_shards, /*offset=*/0), requested_shards.size());
     if (!piece) {
       break;
     }
@@ -139,29 +143,65 @@ Status ShardCopier::copy_from_node(const NodeId& source, std::span<const QueuedS
   return {};
 }
 
-Result<ShardCopier::Piece> ShardCopier::fetch_piece(const NodeId& source,
-                                                    std::span<const QueuedShard> shards,
-                                                    std::uint64_t offset) {
+Rpc::PendingResponse ShardCopier::request_piece(const NodeId& source,
+                                                std::span<const QueuedShard> shards,
+                                                std::uint64_t offset) {
   ShardRequest request;
   request.set_offset(offset);
+  request.set_yields_to_queries(meter_.bytes.yields_to_queries());
   for (const QueuedShard& shard : shards) {
     add_shard_key(request, shard.descriptor.key);
   }
-  Result<IncomingMessage> message = node_.rpc.call_and_wait(
-      source, {.type = kFetchShards, .header = request.SerializeAsString()}, kFetchTimeout);
+  return node_.rpc.start_call(
+      source, {.type = kFetchShards, .header = request.SerializeAsString()},
+      request.yields_to_queries() ? kFetchTimeout + BackgroundPacer::kMaxDelay : kFetchTimeout);
+}
+
+Result<ShardCopier::Piece> ShardCopier::receive_piece(const NodeId& source,
+                                                      Rpc::PendingResponse pending_response,
+                                                      std::size_t shard_count) {
+  Result<IncomingMessage> message =
+      node_.rpc.wait_for_response(source, std::move(pending_response));
   if (!message) {
     log_warning("cannot copy shards from node '{}': {}", source, message.error().message);
     unreachable_nodes_.insert(source);
     return make_error(ErrorCode::unavailable, "{}", message.error().message);
   }
   NEARCUT_ASSIGN_OR_RETURN(auto response, parse_header<ShardResponse>(*message));
-  if (response.sizes().empty() || response.sizes_size() > std::ssize(shards)) {
+  if (response.sizes().empty() || std::cmp_greater(response.sizes_size(), shard_count)) {
     return make_error(ErrorCode::data_loss, "node '{}' sent {} sizes for {} shards", source,
-                      response.sizes_size(), shards.size());
+                      response.sizes_size(), shard_count);
   }
-  sleep_unless_stopped(
-      stop_token_, meter_.bytes.schedule_read(message->payload.size(), ReadMeter::Clock::now()));
+  meter_.bytes.pace_read(message->payload.size(), stop_token_);
   return Piece{std::move(response), std::move(message->payload)};
+}
+
+Result<bool> ShardCopier::copy_remaining_pieces(const NodeId& source, const QueuedShard& shard,
+                                                StagedShard& staged, std::uint64_t offset,
+                                                std::uint64_t size) {
+  // Ingests keep half of the pool.
+  constexpr std::size_t kReadAheadBytes = kMaxReadAheadPieceCount * kShardPieceBytes;
+  const bool has_spare_memory =
+      node_.memory.get_available_bytes() >= node_.memory.get_limit_bytes() / 2 + kReadAheadBytes;
+  const auto read_ahead_memory = node_.memory.reserve_bytes(has_spare_memory ? kReadAheadBytes : 0);
+  const std::size_t max_pending_count =
+      has_spare_memory && read_ahead_memory ? 1 + kMaxReadAheadPieceCount : 1;
+  std::deque<Rpc::PendingResponse> pending_responses;
+  for (std::uint64_t request_offset = offset; offset < size; offset += kShardPieceBytes) {
+    NEARCUT_RETURN_IF_ERROR(check_running());
+    for (; request_offset < size && pending_responses.size() < max_pending_count;
+         request_offset += kShardPieceBytes) {
+      pending_responses.push_back(request_piece(source, {&shard, 1}, request_offset));
+    }
+    const Result<Piece> piece =
+        receive_piece(source, std::move(pending_responses.front()), /*shard_count=*/1);
+    pending_responses.pop_front();
+    if (!piece || piece->bytes.size() != std::min(size - offset, kShardPieceBytes)) {
+      return false;
+    }
+    NEARCUT_RETURN_IF_ERROR(staged.write_at(offset, piece->bytes.get_bytes()));
+  }
+  return true;
 }
 
 Result<bool> ShardCopier::store_shard(const NodeId& source, const QueuedShard& shard,
@@ -175,14 +215,10 @@ Result<bool> ShardCopier::store_shard(const NodeId& source, const QueuedShard& s
   }
   NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, node_.store.stage_shard(shard.descriptor.key, size));
   NEARCUT_RETURN_IF_ERROR(staged.write_at(0, first_bytes));
-  for (std::uint64_t offset = first_bytes.size(); offset < size;) {
-    NEARCUT_RETURN_IF_ERROR(check_running());
-    const Result<Piece> piece = fetch_piece(source, {&shard, 1}, offset);
-    if (!piece || piece->bytes.empty()) {
-      return false;
-    }
-    NEARCUT_RETURN_IF_ERROR(staged.write_at(offset, piece->bytes.get_bytes()));
-    offset += piece->bytes.size();
+  NEARCUT_ASSIGN_OR_RETURN(const bool is_complete,
+                           copy_remaining_pieces(source, shard, staged, first_bytes.size(), size));
+  if (!is_complete) {
+    return false;
   }
   const Status status = batch_.add_shard(std::move(staged), shard.descriptor);
   if (!status && (status.error().code == ErrorCode::data_loss ||

@@ -20,8 +20,9 @@ namespace nearcut {
 
 /// Counts and paces the shards that one activity writes. Thread-safe.
 struct WriteMeter {
-  /// A `bytes_per_second` of 0 is unlimited.
-  explicit WriteMeter(std::uint64_t bytes_per_second) : bytes(bytes_per_second) {}
+  /// See ReadMeter. With a `pacer`, the sources of the shards yield to their queries too.
+  explicit WriteMeter(std::uint64_t bytes_per_second, BackgroundPacer* pacer = nullptr)
+      : bytes(bytes_per_second, pacer) {}
 
   ReadMeter bytes;
   std::atomic<std::int64_t> shard_count = 0;
@@ -88,8 +89,16 @@ class ShardCopier {
   [[nodiscard]] std::vector<NodeId> list_sources(std::size_t group_index) const;
   /// Queues the shards that `source` could not supply again.
   [[nodiscard]] Status copy_from_node(const NodeId& source, std::span<const QueuedShard> shards);
-  [[nodiscard]] Result<Piece> fetch_piece(const NodeId& source, std::span<const QueuedShard> shards,
-                                          std::uint64_t offset);
+  [[nodiscard]] Rpc::PendingResponse request_piece(const NodeId& source,
+                                                   std::span<const QueuedShard> shards,
+                                                   std::uint64_t offset);
+  [[nodiscard]] Result<Piece> receive_piece(const NodeId& source,
+                                            Rpc::PendingResponse pending_response,
+                                            std::size_t shard_count);
+  /// Writes the bytes from `offset` to `size`. Returns false if `source` could not supply them.
+  [[nodiscard]] Result<bool> copy_remaining_pieces(const NodeId& source, const QueuedShard& shard,
+                                                   StagedShard& staged, std::uint64_t offset,
+                                                   std::uint64_t size);
   /// Returns false if `source` could not supply the shard.
   [[nodiscard]] Result<bool> store_shard(const NodeId& source, const QueuedShard& shard,
                                          std::uint64_t size, ByteSpan first_bytes);

@@ -74,8 +74,7 @@ class ShardUpgrader::Pass {
   [[nodiscard]] ShardInput get_paced_input(const ShardFile& file) const {
     return {file.get_size(),
             [this, input = file.get_input()](std::uint64_t offset, MutableByteSpan destination) {
-              sleep_unless_stopped(stop_token_, upgrader_.node_.meter.schedule_read(
-                                                    destination.size(), ReadMeter::Clock::now()));
+              upgrader_.node_.meter.pace_read(destination.size(), stop_token_);
               return check_running().and_then([&] { return input.read_at(offset, destination); });
             }};
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/thread.h"
 #include "storage/shard_chunks.h"
 
 namespace nearcut {
@@ -43,8 +42,7 @@ Result<ShardDescriptor> verify_stored_file(const ShardFile& file, ReadMeter& met
   NEARCUT_RETURN_IF_ERROR(file.get_file().evict_cached_pages());
   const ShardInput input = file.get_input();
   const auto read_at = [&](std::uint64_t offset, MutableByteSpan destination) {
-    sleep_unless_stopped(stop_token,
-                         meter.schedule_read(destination.size(), ReadMeter::Clock::now()));
+    meter.pace_read(destination.size(), stop_token);
     return input.read_at(offset, destination);
   };
   return verify_shard({file.get_size(), read_at});

@@ -118,7 +118,8 @@ void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_byte_size("disk_capacity", config.disk_capacity_bytes);
   reader.read_byte_size("disk_read_bytes_per_second", config.disk_read_bytes_per_second);
   // The default is the rate of one disk.
-  config.repair_bytes_per_second *= config.data_directories.size();
+  config.min_repair_bytes_per_second *= config.data_directories.size();
+  reader.read_byte_size("min_repair_bytes_per_second", config.min_repair_bytes_per_second);
   reader.read_byte_size("repair_bytes_per_second", config.repair_bytes_per_second);
   reader.read_byte_size("scrub_bytes_per_second", config.scrub_bytes_per_second);
   reader.read_seconds("repair_delay_seconds", config.repair_delay);

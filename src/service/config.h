@@ -70,8 +70,10 @@ struct NodeConfig {
   std::uint64_t disk_capacity_bytes = 0;
   /// Rates per storage node. 0 is unlimited.
   std::uint64_t disk_read_bytes_per_second = 0;
-  std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
+  std::uint64_t repair_bytes_per_second = 0;
   std::uint64_t scrub_bytes_per_second = 32 * kMebibyte;
+  /// What repairs receive and send, together, while large queries use the node.
+  std::uint64_t min_repair_bytes_per_second = 10 * kMebibyte;
   /// How long a storage node may be down before its replicas are restored on other nodes.
   std::chrono::seconds repair_delay{30};
   std::chrono::seconds scrub_interval = std::chrono::days(14);

@@ -15,6 +15,7 @@
 
 namespace nearcut {
 
+class BackgroundPacer;
 class CatalogLease;
 class DiskSet;
 class RelayClient;
@@ -35,6 +36,7 @@ struct NodeContext {
   CatalogLease& catalog_lease;
   MetricsRegistry& metrics;
   const DiskSet& disks;
+  BackgroundPacer& background_pacer;
   /// Null unless is_catalog_follower().
   RelayClient* relay;
 };

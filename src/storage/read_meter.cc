@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/background_pacer.h"
 #include "base/blocking_scope.h"
+#include "base/thread.h"
 
 namespace nearcut {
 
@@ -39,6 +41,13 @@ Status ReadMeter::throttle_read(std::uint64_t byte_count) {
     std::this_thread::sleep_for(std::min<Clock::duration>(end_time - now, kPollInterval));
   }
   return {};
+}
+
+void ReadMeter::pace_read(std::uint64_t byte_count, const std::stop_token& stop_token) {
+  sleep_unless_stopped(stop_token, schedule_read(byte_count, Clock::now()));
+  if (pacer_ != nullptr) {
+    pacer_->wait_for_turn(pacer_->schedule_transfer(byte_count, Clock::now()), stop_token);
+  }
 }
 
 }  // namespace nearcut
