@@ -5,7 +5,6 @@ namespace {
 
 constexpr std::int64_t kChunkLatDegrees = 10;
 constexpr std::int64_t kChunkLonDegrees = 30;
-constexpr double kMeanStoredRatio = 0.2;
 
 IndexRange get_touched_blocks(IndexRange range, std::int64_t block_size) {
   return {range.begin / block_size, (range.end - 1) / block_size + 1};
@@ -33,6 +32,12 @@ std::uint64_t ArchiveBox::get_selected_bytes() const {
   return days.size() * lat.size() * lon.size() * kBytesPerSquareDegree;
 }
 
+std::uint64_t ArchiveBox::get_scan_bytes() const {
+  const std::int64_t run_days = segment_days * tasks_per_run;
+  return get_tile_count() * kTileDegrees * kTileDegrees * kBytesPerSquareDegree *
+         get_touched_blocks(days, run_days).size() * run_days;
+}
+
 std::uint64_t ArchiveBox::get_segment_chunk_bytes() const {
   return get_touched_blocks(lat, kChunkLatDegrees).size() * kChunkLatDegrees *
          get_touched_blocks(lon, kChunkLonDegrees).size() * kChunkLonDegrees * days.size() *
@@ -43,6 +48,12 @@ SegmentPosition ArchiveBox::locate_segment(TaskId task) const {
   return {.time = days.begin / segment_days + task.task_index,
           .lat = lat.begin / kTileDegrees + task.segment_id / get_tiles_per_row(),
           .lon = lon.begin / kTileDegrees + task.segment_id % get_tiles_per_row()};
+}
+
+SegmentPosition ArchiveBox::locate_run(TaskId task) const {
+  SegmentPosition position = locate_segment(task);
+  position.time /= tasks_per_run;
+  return position;
 }
 
 ArchiveBox ArchiveBox::get_task_box(TaskId task) const {
@@ -56,15 +67,15 @@ std::vector<StoredBlock> ArchiveBox::list_blocks(TaskId task, std::int64_t step_
                                                  std::int64_t step_count) const {
   const SegmentPosition position = locate_segment(task);
   const ArchiveBox box = get_task_box(task);
-  const std::int64_t step_days = segment_days / step_count;
-  const std::int64_t time_index = position.time * step_count + step_index;
-  if (clip_to_block(days, time_index, step_days).empty()) {
+  const std::int64_t step_days = segment_days * tasks_per_run / step_count;
+  const std::int64_t time_index = position.time * step_count / tasks_per_run + step_index;
+  if (clip_to_block(box.days, time_index, step_days).empty()) {
     return {};
   }
   // Tiles differ in their fraction of land and clouds.
   const std::uint64_t tile_hash = mix_hash(position.lat, position.lon);
   const double byte_count =
-      kMeanStoredRatio * (0.5 + static_cast<double>(tile_hash % 101) / 100) *
+      stored_ratio * (0.5 + static_cast<double>(tile_hash % 101) / 100) *
       static_cast<double>(step_days * kChunkLatDegrees * kChunkLonDegrees * kBytesPerSquareDegree);
   const IndexRange rows = get_touched_blocks(box.lat, kChunkLatDegrees);
   const IndexRange columns = get_touched_blocks(box.lon, kChunkLonDegrees);

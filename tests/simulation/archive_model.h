@@ -26,16 +26,22 @@ struct ArchiveBox {
   IndexRange lon;
   /// The days of one task.
   std::int64_t segment_days = 64;
+  /// The consecutive tasks of a tile that have one scan key.
+  std::int64_t tasks_per_run = 1;
+  /// The mean of the stored bytes that are read per selected byte.
+  double stored_ratio = 0.2;
 
   [[nodiscard]] std::int64_t get_tile_count() const;
   [[nodiscard]] std::int64_t get_tiles_per_row() const;
   [[nodiscard]] std::int64_t get_tasks_per_tile() const;
   [[nodiscard]] std::uint64_t get_selected_bytes() const;
-  /// As in ChainProfile.
+  /// These two are as in ChainProfile.
+  [[nodiscard]] std::uint64_t get_scan_bytes() const;
   [[nodiscard]] std::uint64_t get_segment_chunk_bytes() const;
   [[nodiscard]] SegmentPosition locate_segment(TaskId task) const;
+  [[nodiscard]] SegmentPosition locate_run(TaskId task) const;
   [[nodiscard]] ArchiveBox get_task_box(TaskId task) const;
-  /// Returns what the task reads of part `step_index` of its segment's days.
+  /// Returns what the task reads in step `step_index`. A run has `step_count` blocks in time.
   [[nodiscard]] std::vector<StoredBlock> list_blocks(TaskId task, std::int64_t step_index,
                                                      std::int64_t step_count) const;
 };

@@ -15,6 +15,7 @@ namespace {
 constexpr int kJobCount = 40;
 constexpr int kRegionCount = 12;
 constexpr std::int64_t kRunDays = 256;
+constexpr std::int64_t kFullSizeRunCount = 73'800;
 constexpr std::size_t kNodesPerRack = 20;
 /// A tile is 6 degrees wide, so this gives the cells of a grid of 0.5 degrees.
 constexpr double kResolution = 5;
@@ -25,9 +26,11 @@ ClusterShape make_cluster(const UnevenLoad& load) {
                        .compute_node_count = std::max<std::size_t>(3, load.storage_node_count / 12),
                        .storage_thread_count = 1,
                        .compute_thread_count = 4,
-                       .disk_bytes_per_second = 150 * kMebibyte,
+                       .disk_bytes_per_second = load.has_fast_disks ? 2e9 : 150 * kMebibyte,
                        .disk_request_time = 0us,
                        .page_cache_bytes = 1024 * kMebibyte,
+                       .work_startup_time = 2ms,
+                       .latency = 500us,
                        .options = {.work_pool_bytes = 600 * kMebibyte,
                                    .combine_pool_bytes = 480 * kMebibyte,
                                    .checkpoint_pool_bytes = 240 * kMebibyte,
@@ -56,6 +59,23 @@ ArchiveBox draw_box(RandomSource& random, const ArchiveBox& archive, int job_ind
   };
   return {select_range(archive.days, time_fraction, random.draw_integer(0, archive.days.end)),
           draw_side(archive.lat), draw_side(archive.lon), kRunDays};
+}
+
+/// The costs are those of the full-size measurement.
+JobShape make_job(ArchiveBox box, ArchiveBox archive, const UnevenLoad& load) {
+  archive.segment_days = kRunDays;
+  const std::int64_t full_size_run_count = kFullSizeRunCount * box.get_tile_count() *
+                                           box.get_tasks_per_tile() / archive.get_tile_count() /
+                                           archive.get_tasks_per_tile();
+  if (full_size_run_count < load.min_run_count) {
+    box.tasks_per_run = 4;
+    box.segment_days = kRunDays / box.tasks_per_run;
+  }
+  box.stored_ratio = 0.11;
+  JobShape job = make_archive_job(box, kResolution);
+  job.stages = {{box.stored_ratio, 0.06}, {1.1, 0.01}, {0.7, 0.06}, {0.11, 0.01}};
+  job.follower_cost_fraction = 0.08;
+  return job;
 }
 
 /// Returns the replicas of each placement group.
@@ -136,13 +156,16 @@ Result<Figures> measure_uneven_load(const UnevenLoad& load) {
   while (std::gcd(stride, std::ssize(groups)) != 1) {
     ++stride;
   }
+  for (std::size_t index = 0; index < load.storage_node_count; ++index) {
+    world.nodes[index]->cpu_slowdown = 1 + static_cast<double>(mix_hash(index, 0) % 4) / 5;
+  }
   RandomSource random(load.seed);
   for (int index = 0; index < kJobCount; ++index) {
-    const ArchiveBox box = draw_box(random, archive, index, load.seed);
-    JobShape job = make_archive_job(box, kResolution);
+    JobShape job = make_job(draw_box(random, archive, index, load.seed), archive, load);
+    const ArchiveBox box = *job.box;
     job.user = fmt::format("user-{}", index);
     job.locate_replicas = [&, box](TaskId task) {
-      const SegmentPosition run = box.locate_segment(task);
+      const SegmentPosition run = box.locate_run(task);
       const auto [first, second] =
           groups[(run.time * stride + run.lat * archive.get_tiles_per_row() + run.lon) %
                  groups.size()];

@@ -1,5 +1,8 @@
 #include "simulation/node.h"
 
+#include <bitset>
+#include <cmath>
+
 #include "simulation/simulated_work.h"
 #include "simulation/world.h"
 
@@ -10,6 +13,38 @@ namespace {
 constexpr Time kFlushDelay = 20us;
 constexpr Time kPlanningTime = 500us;
 constexpr double kMergeBytesPerSecond = 5e9;
+constexpr std::size_t kMaxTaskDayCount = 256;
+
+const JobShape& get_shape(const WorkRequest& request) {
+  return static_cast<const SymbolicJob&>(*request.description).get_shape();
+}
+
+/// Implements JobShape::follower_cost_fraction for `request`, in a scan of `members`.
+double compute_cost_factor(const WorkRequest& request, std::span<const WorkRequest> members) {
+  const JobShape& shape = get_shape(request);
+  if (!shape.follower_cost_fraction) {
+    return 1;
+  }
+  const ArchiveBox box = shape.box->get_task_box(request.work.task);
+  std::bitset<kMaxTaskDayCount> is_led;
+  for (const WorkRequest& member : members) {
+    const ArchiveBox other = get_shape(member).box->get_task_box(member.work.task);
+    if (std::pair(other.lat.size() * other.lon.size(), member.work_id) >
+            std::pair(box.lat.size() * box.lon.size(), request.work_id) &&
+        intersect_ranges(other.lat, box.lat) == box.lat &&
+        intersect_ranges(other.lon, box.lon) == box.lon) {
+      const IndexRange days = intersect_ranges(other.days, box.days);
+      for (std::int64_t day = days.begin; day < days.end; ++day) {
+        is_led.set(day - box.days.begin);
+      }
+    }
+  }
+  const double led_fraction =
+      static_cast<double>(is_led.count()) / static_cast<double>(box.days.size());
+  return std::lerp(1.0, *shape.follower_cost_fraction, led_fraction) *
+         static_cast<double>(box.get_selected_bytes()) /
+         static_cast<double>(shape.task_input_bytes);
+}
 
 }  // namespace
 
@@ -184,9 +219,14 @@ void Node::prepare_job(std::shared_ptr<const JobIdentity> identity,
 }
 
 void Node::start_work(WorkRequest request) {
+  const double cost_factor = compute_cost_factor(request, /*members=*/{});
+  start_scaled_work(std::move(request), cost_factor);
+}
+
+void Node::start_scaled_work(WorkRequest request, double cost_factor) {
   // No block may outlive the scheduler's call outside the scheduler.
   const auto root_partial = std::move(request.root_partial);
-  const auto work = std::make_shared<SimulatedWork>(world_, *this, request);
+  const auto work = std::make_shared<SimulatedWork>(world_, *this, request, cost_factor);
   process_->works[request.work_id] = work;
   work->wake_work();
   if (root_partial) {
@@ -195,9 +235,9 @@ void Node::start_work(WorkRequest request) {
 }
 
 void Node::start_shared_scan(std::vector<WorkRequest> requests) {
-  // The members share their reads through the page cache. The saving of CPU time is not simulated.
-  for (WorkRequest& request : requests) {
-    start_work(std::move(request));
+  // The members share their reads through the page cache.
+  for (const WorkRequest& request : requests) {
+    start_scaled_work(request, compute_cost_factor(request, requests));
   }
 }
 
@@ -208,7 +248,7 @@ void Node::prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& req
   Time end_time = now;
   for (std::int64_t step = 0; step < step_count; ++step) {
     for (const WorkRequest& request : requests) {
-      if (const auto& box = static_cast<const SymbolicJob&>(*request.description).get_shape().box) {
+      if (const auto& box = get_shape(request).box) {
         const auto blocks = box->list_blocks(request.work.task, step, step_count);
         end_time = std::max(end_time, page_cache.read_blocks(blocks, disk, now));
       }

@@ -90,6 +90,7 @@ class Node : private SchedulerHost {
   void deliver_result_frame(CoordinatorId coordinator_id, Block frame) override;
   void finish_job(CoordinatorId coordinator_id, JobOutcome outcome) override;
 
+  void start_scaled_work(WorkRequest request, double cost_factor);
   [[nodiscard]] SimulatedWork* find_work(WorkId work_id);
   void call_scheduler(const Input& input);
   void schedule_tick(Time delay);

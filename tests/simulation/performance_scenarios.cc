@@ -360,11 +360,13 @@ std::map<std::string, JobShape> make_placement_chains(const ScenarioSize& size) 
           {"changing", changing}};
 }
 
+template <bool kHasFastDisks>
 Result<Figures> run_uneven_jobs(const ScenarioSize& size) {
   return measure_uneven_load({.seed = size.seed,
                               .storage_node_count = size.node_count * 2 / 3,
                               .day_count = scale_count(UnevenLoad().day_count, size),
-                              .timer_factor = size.timer_factor});
+                              .timer_factor = size.timer_factor,
+                              .has_fast_disks = kHasFastDisks});
 }
 
 Result<Figures> run_placement(const ScenarioSize& size) {
@@ -409,7 +411,8 @@ const std::map<std::string, PerformanceScenario>& get_performance_scenarios() {
       {"small-queries",
        [](const ScenarioSize& size) { return run_small_queries(make_cluster(size)); }},
       {"straggler", run_straggler},
-      {"uneven-jobs", run_uneven_jobs}};
+      {"uneven-jobs", run_uneven_jobs<false>},
+      {"uneven-jobs-fast-disks", run_uneven_jobs<true>}};
   return scenarios;
 }
 

@@ -8,12 +8,12 @@
 namespace nearcut::simulation {
 namespace {
 
-constexpr double kStartupNanoseconds = 50'000;
 constexpr Time kReadTimeout = 300ms;
 
 }  // namespace
 
-SimulatedWork::SimulatedWork(World& world, Node& node, const WorkRequest& request)
+SimulatedWork::SimulatedWork(World& world, Node& node, const WorkRequest& request,
+                             double cost_factor)
     : world_(world),
       node_(node),
       request_(request),
@@ -39,10 +39,10 @@ SimulatedWork::SimulatedWork(World& world, Node& node, const WorkRequest& reques
     output_frame_count_ = shape.result_frame_count;
   }
   step_count_ = std::max({step_count_, input_frame_count_, output_frame_count_});
-  cpu_nanoseconds_ = kStartupNanoseconds;
+  cpu_nanoseconds_ = static_cast<double>(world.shape.work_startup_time.count());
   for (std::size_t index = begin_stage_index_; index < end_stage_index_; ++index) {
     cpu_nanoseconds_ +=
-        shape.stages[index].nanoseconds * static_cast<double>(shape.task_input_bytes);
+        cost_factor * shape.stages[index].nanoseconds * static_cast<double>(shape.task_input_bytes);
   }
   node_.add_memory(static_cast<std::int64_t>(shape.work_memory_bytes));
 }

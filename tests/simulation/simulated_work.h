@@ -15,7 +15,8 @@ class World;
 /// Stands for run_work() on its thread. Each step reads input, computes, and writes output.
 class SimulatedWork : public std::enable_shared_from_this<SimulatedWork> {
  public:
-  SimulatedWork(World& world, Node& node, const WorkRequest& request);
+  /// `cost_factor` scales the CPU time of the stages.
+  SimulatedWork(World& world, Node& node, const WorkRequest& request, double cost_factor);
 
   /// Continues the work if it is blocked.
   void wake_work();

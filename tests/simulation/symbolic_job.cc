@@ -55,6 +55,8 @@ SymbolicJob::SymbolicJob(std::size_t job_index, JobShape shape, std::size_t stor
   const std::int64_t row_length =
       shape_.box ? shape_.box->get_tiles_per_row() : shape_.segment_count;
   profile_.segment_counts = {1, 1, shape_.segment_count / row_length, row_length};
+  profile_.scan_bytes =
+      shape_.box ? static_cast<double>(shape_.box->get_scan_bytes()) : profile_.input_bytes;
   profile_.has_edge_partials = shape_.has_edge_partials;
   profile_.segment_chunk_bytes = static_cast<double>(
       shape_.box ? shape_.box->get_segment_chunk_bytes() : shape_.task_input_bytes);
@@ -163,11 +165,17 @@ TaskLocation SymbolicJob::locate_task(TaskId task) const {
 }
 
 ScanKey SymbolicJob::get_scan_key(TaskId task) const {
+  const std::optional<ArchiveBox>& box = shape_.box;
   const SegmentPosition position =
-      shape_.box ? shape_.box->locate_segment(task)
-                 : SegmentPosition{.time = task.task_index, .lon = task.segment_id};
-  return {.indices = {position.time * (shape_.box ? shape_.box->segment_days : 1), position.level,
-                      position.lat, position.lon}};
+      box ? box->locate_run(task)
+          : SegmentPosition{.time = task.task_index, .lon = task.segment_id};
+  return {.indices = {position.time * (box ? box->segment_days * box->tasks_per_run : 1),
+                      position.level, position.lat, position.lon}};
+}
+
+IndexRange SymbolicJob::get_scan_steps(TaskId task) const {
+  return shape_.box && shape_.follower_cost_fraction ? shape_.box->get_task_box(task).days
+                                                     : JobDescription::get_scan_steps(task);
 }
 
 std::vector<std::int64_t> SymbolicJob::list_run_segment_ids(TaskId task) const {

@@ -73,6 +73,9 @@ struct JobShape {
   std::set<std::int64_t> corrupt_input_ids;
   /// If set, tasks read the chunks of this box through the page cache.
   std::optional<ArchiveBox> box;
+  /// If set, the CPU time of a task follows its part of `box`. In a shared scan, it takes this
+  /// fraction of that time for the days that a larger member covers.
+  std::optional<double> follower_cost_fraction;
   /// As in JobIdentity.
   std::string group_id;
 
@@ -118,6 +121,7 @@ class SymbolicJob : public JobDescription {
   [[nodiscard]] TaskLocation locate_task(TaskId task) const override;
   [[nodiscard]] std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override;
   [[nodiscard]] ScanKey get_scan_key(TaskId task) const override;
+  [[nodiscard]] IndexRange get_scan_steps(TaskId task) const override;
   [[nodiscard]] std::size_t get_work_memory_bytes(const Work& work) const override;
   [[nodiscard]] std::size_t get_partial_memory_bytes(std::int64_t segment_id) const override;
   [[nodiscard]] std::size_t get_frame_memory_bytes(const Block& frame) const override;

@@ -42,6 +42,8 @@ struct ClusterShape {
   /// of a message. The latter stands for the work of its commands and events.
   Time packet_time{};
   Time message_byte_time{};
+  /// The CPU time of any unit of work.
+  Time work_startup_time = 50us;
   Time latency = 100us;
   Time jitter = 50us;
   /// The least number of turns that a task takes on a disk and a CPU.
