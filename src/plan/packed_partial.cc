@@ -1,5 +1,6 @@
 #include "plan/packed_partial.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -26,6 +27,10 @@ struct PartialHeader {
   std::uint64_t group_count = 0;
 };
 
+/// A GroupHeader of zeros stands for this many words that equal the previous one. Most periods of
+/// a task's partial are empty.
+constexpr std::size_t kRunWordCount = 32 * kGroupWordCount;
+
 /// Precedes the changed words of a group.
 struct GroupHeader {
   /// One bit per word, set if it differs from the previous word.
@@ -44,17 +49,36 @@ bool is_narrow_group(const Word* words) {
   return (std::reduce(words, words + kGroupWordCount, Word{0}, std::bit_or()) & kWideBits) == 0;
 }
 
+/// Divides `words` into runs and groups. Calls `visit_group(group_words, previous_word)`.
+template <typename RunVisitor, typename GroupVisitor>
+void visit_groups(std::span<const Word> words, const RunVisitor& visit_run,
+                  const GroupVisitor& visit_group) {
+  for (Word previous = 0; !words.empty();) {
+    const std::span<const Word> block = words.first(std::min(words.size(), kRunWordCount));
+    words = words.subspan(block.size());
+    if (block.size() == kRunWordCount && block.front() == previous &&
+        std::memcmp(block.data(), &block[1], block.size_bytes() - sizeof(Word)) == 0) {
+      visit_run();
+      continue;
+    }
+    for (std::size_t index = 0; index < block.size(); index += kGroupWordCount) {
+      visit_group(&block[index], std::exchange(previous, block[index + kGroupWordCount - 1]));
+    }
+  }
+}
+
 std::size_t measure_packed_bytes(std::span<const Word> words) {
   std::size_t byte_count = sizeof(PartialHeader) + sizeof(Word);
-  for (Word previous = 0; !words.empty(); words = words.subspan(kGroupWordCount)) {
+  const auto measure_group = [&](const Word* group, Word previous) {
     std::size_t changed_count = 0;
 #pragma GCC unroll 8
-    for (const Word word : words.first<kGroupWordCount>()) {
+    for (const Word word : std::span(group, kGroupWordCount)) {
       changed_count += std::exchange(previous, word) != word ? 1 : 0;
     }
     byte_count += sizeof(GroupHeader) +
-                  changed_count * (is_narrow_group(words.data()) ? kNarrowWordBytes : sizeof(Word));
-  }
+                  changed_count * (is_narrow_group(group) ? kNarrowWordBytes : sizeof(Word));
+  };
+  visit_groups(words, [&] { byte_count += sizeof(GroupHeader); }, measure_group);
   return byte_count;
 }
 
@@ -90,19 +114,27 @@ void unpack_group(const std::byte* input, unsigned changed_bits, Word previous, 
 }
 
 bool unpack_groups(ByteSpan input, std::span<Word> words) {
-  for (Word previous = 0; !words.empty(); words = words.subspan(kGroupWordCount)) {
+  for (Word previous = 0; !words.empty();) {
     const auto [changed_bits, word_bytes] = load_unaligned<GroupHeader>(input.data());
+    const std::size_t word_count = word_bytes == 0 ? kRunWordCount : kGroupWordCount;
     const bool is_narrow = word_bytes == kNarrowWordBytes;
     const std::size_t group_bytes =
         sizeof(GroupHeader) +
         std::popcount(changed_bits) * (is_narrow ? kNarrowWordBytes : sizeof(Word));
-    if (group_bytes + sizeof(Word) > input.size()) {
+    if (group_bytes + sizeof(Word) > input.size() || word_count > words.size()) {
       return false;
     }
-    (is_narrow ? unpack_group<kNarrowWordBytes>
-               : unpack_group<sizeof(Word)>)(&input[sizeof(GroupHeader)], changed_bits, previous,
-                                             words.data());
-    previous = words[kGroupWordCount - 1];
+    if (word_bytes != 0) {
+      (is_narrow ? unpack_group<kNarrowWordBytes>
+                 : unpack_group<sizeof(Word)>)(&input[sizeof(GroupHeader)], changed_bits, previous,
+                                               words.data());
+    } else if (previous == 0) {
+      std::memset(words.data(), 0, kRunWordCount * sizeof(Word));
+    } else {
+      std::fill_n(words.data(), kRunWordCount, previous);
+    }
+    previous = words[word_count - 1];
+    words = words.subspan(word_count);
     input = input.subspan(group_bytes);
   }
   return input.size() == sizeof(Word);
@@ -118,7 +150,7 @@ Block pack_partial(Block partial) {
   if (partial.size() < kMinPackedPartialBytes || partial.size() % kGroupBytes != 0) {
     return partial;
   }
-  std::span<const Word> words = get_words(partial);
+  const std::span<const Word> words = get_words(partial);
   const std::size_t packed_bytes = measure_packed_bytes(words);
   if (packed_bytes > partial.size() - partial.size() / 8) {
     return partial;
@@ -127,12 +159,12 @@ Block pack_partial(Block partial) {
   const PartialHeader header{.group_count = partial.size() / kGroupBytes};
   std::memcpy(packed.data(), &header, sizeof(header));
   std::byte* output = packed.data() + sizeof(header);
-  for (Word previous = 0; !words.empty(); words = words.subspan(kGroupWordCount)) {
-    output = is_narrow_group(words.data())
-                 ? pack_group<kNarrowWordBytes>(words.data(), previous, output)
-                 : pack_group<sizeof(Word)>(words.data(), previous, output);
-    previous = words[kGroupWordCount - 1];
-  }
+  visit_groups(
+      words, [&] { output = std::fill_n(output, sizeof(GroupHeader), std::byte{0}); },
+      [&](const Word* group, Word previous) {
+        output = is_narrow_group(group) ? pack_group<kNarrowWordBytes>(group, previous, output)
+                                        : pack_group<sizeof(Word)>(group, previous, output);
+      });
   std::memset(output, 0, sizeof(Word));
   return packed;
 }

@@ -39,6 +39,19 @@ TEST(PackedPartialTest, RestoresEveryBit) {
   }
 }
 
+TEST(PackedPartialTest, PacksEmptyPeriodsIntoUnderAHundredthOfTheirSize) {
+  std::vector<std::uint64_t> words(kWordCount + 8);
+  std::fill(words.begin() + 1001, words.begin() + 9000, 0x7ff0'0000'0000'0000);
+  words[4096] = 5;
+  const ByteSpan bytes = std::as_bytes(std::span(words));
+
+  const Block packed = pack_partial(copy_to_block(bytes));
+
+  EXPECT_LT(packed.size(), kPartialBytes / 100);
+  EXPECT_TRUE(std::ranges::equal(
+      unpack_partial(packed.get_bytes(), bytes.size()).value().get_bytes(), bytes));
+}
+
 TEST(PackedPartialTest, LeavesIncompressiblePartialUnchanged) {
   std::vector<std::uint64_t> words(kWordCount);
   std::ranges::generate(words, std::mt19937_64(1));

@@ -43,8 +43,11 @@ std::vector<Subtree> CheckpointPolicy::select_subtrees(
   if (round_time_ - segment_open_time < interval_) {
     return subtrees;
   }
-  for (const auto& [subtree, unused] : partials) {
-    if (subtree.get_task_count() >= std::min(min_task_count_, segment_task_count) &&
+  for (const auto& [subtree, arrival_time] : partials) {
+    // A root is usually delivered before its copy would arrive.
+    const bool is_new_root =
+        subtree.get_task_count() == segment_task_count && round_time_ - arrival_time < interval_;
+    if (!is_new_root && subtree.get_task_count() >= std::min(min_task_count_, segment_task_count) &&
         !has_checkpoint(subtree)) {
       subtrees.push_back(subtree);
     }
