@@ -19,11 +19,15 @@ std::int64_t choose_partition_count(const QueryPlan& plan, std::int64_t connecti
   if (connection_count != kAutomaticConnectionCount) {
     return std::max(delivery_count, kPartitionsPerRequestedConnection * connection_count);
   }
-  if (delivery_count >= kInitialConnectionCount) {
+  // With fewer, the first of divide_tiles() would be more than one connection's share.
+  if (delivery_count >= 2 * kInitialConnectionCount) {
     return delivery_count;
   }
   // These all run at once, so the job can join a shared scan of any of its segments.
-  return plan.input_segment_count > kMaxUnpartitionedSegmentCount ? kInitialConnectionCount : 1;
+  return delivery_count >= kInitialConnectionCount ||
+                 plan.input_segment_count > kMaxUnpartitionedSegmentCount
+             ? kInitialConnectionCount
+             : 1;
 }
 
 }  // namespace

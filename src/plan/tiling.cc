@@ -33,8 +33,9 @@ constexpr double kMaxPartialBytes = 4 * kMebibyte;
 /// Keeps one row of float64 values within a buffer and within a result frame.
 constexpr std::int64_t kMaxTileWidth = 4096;
 /// A query that covers fewer runs has a task per segment, if its segments have kMinTaskBytes
-/// and its partials are small. Hundreds of nodes finish together only with about 20 tasks each.
-constexpr std::int64_t kMinRunCount = 8192;
+/// and its partials are small. Hundreds of nodes finish together only with several tasks each, but
+/// beside other jobs each task costs CPU time (journal/design/job-order.md).
+constexpr std::int64_t kMinRunCount = 1024;
 constexpr std::uint64_t kMinTaskBytes = 2 * kMebibyte;
 
 /// Result segments span at least this many input windows if their partials then stay within half of

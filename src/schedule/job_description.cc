@@ -80,6 +80,27 @@ ScanBox make_scan_box(const QueryPlan& plan) {
                       std::min(grid.lon->size(), max_width) - 1)};
 }
 
+double estimate_scan_bytes(const QueryPlan& plan) {
+  constexpr double kMaxScanBytesOverChunkBytes = 4;
+  const Source& source = plan.sources.front();
+  const Dataset& dataset = *source.scan.dataset;
+  const BlockShape& shape = dataset.layout.segment_shape;
+  const Grid& grid = plan.stages.front().input_schema->grid;
+  const Region cells = to_dataset_region(
+      source, {{0, grid.time->size()}, 0, {0, grid.lat->size()}, {0, grid.lon->size()}});
+  const Region tiles = get_touched_blocks(dataset, shape, cells);
+  const std::int64_t step_count = find_run_time(dataset, cells.time.end - 1).end -
+                                  find_run_time(dataset, cells.time.begin).begin;
+  const double run_cell_count =
+      static_cast<double>(step_count * grid.level->size()) *
+      static_cast<double>(std::min(tiles.lat.size() * shape.lat, dataset.grid.lat->size()) *
+                          std::min(tiles.lon.size() * shape.lon, dataset.grid.lon->size()));
+  const auto chunk_bytes = static_cast<double>(plan.chunk_bytes);
+  return std::clamp(
+      run_cell_count * static_cast<double>(get_cell_bytes(*plan.stages.front().input_schema)),
+      chunk_bytes, kMaxScanBytesOverChunkBytes * chunk_bytes);
+}
+
 ChainProfile build_chain_profile(const QueryPlan& plan) {
   const auto chunk_bytes = static_cast<double>(plan.chunk_bytes);
   ChainProfile profile{.task_stage_count = plan.get_task_stage_count(),
@@ -104,6 +125,7 @@ ChainProfile build_chain_profile(const QueryPlan& plan) {
   apply_explicit_placement(plan, profile);
   profile.can_share_scans = can_share_scans(plan, profile);
   profile.scan_box = make_scan_box(plan);
+  profile.scan_bytes = estimate_scan_bytes(plan);
   profile.segment_chunk_bytes = chunk_bytes / static_cast<double>(plan.input_segment_count);
   const Tiling& tiling = plan.result_tiling;
   profile.segment_counts = {std::ssize(tiling.time_edges) - 1, tiling.levels.size(),

@@ -49,6 +49,9 @@ struct ChainProfile {
 
   /// The sum of TaskDescription::input_bytes.
   double input_bytes = 1;
+  /// The uncompressed size of the whole runs that the query touches, since a shared scan also reads
+  /// for its other members. At most a few times the query's own chunks.
+  double scan_bytes = 1;
   /// The bytes that cross the link for each cut index below `task_stage_count`.
   std::vector<double> cut_bytes;
   double result_bytes = 0;

@@ -38,7 +38,7 @@ inline constexpr std::uint32_t kMinMovedRank = 2;
 /// Returns the size by which nodes rank a job, which is positive.
 [[nodiscard]] inline double compute_remaining_bytes(const ChainProfile& profile,
                                                     double completed_fraction) {
-  return std::max(1.0, profile.input_bytes * (1 - completed_fraction));
+  return std::max(1.0, profile.scan_bytes * (1 - completed_fraction));
 }
 /// The frames that each end of a stream buffers at most.
 inline constexpr std::size_t kStreamWindowBytes = 3 * kMaxFrameBytes;

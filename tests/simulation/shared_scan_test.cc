@@ -46,6 +46,25 @@ TEST(SharedScanSchedulingTest, ShortJobsFinishFirstOnALargeCluster) {
   EXPECT_EQ(figures.at("reconnect_count"), 0);
 }
 
+TEST(SharedScanSchedulingTest, ShortJobsFinishFirstAndShareScansWhenProcessorsAreTheLimit) {
+  const Figures figures =
+      measure_uneven_load({.storage_node_count = 40, .day_count = 6144, .has_fast_disks = true})
+          .value();
+  EXPECT_LT(figures.at("median_over_total"), 0.6);
+  EXPECT_LT(figures.at("read_over_needed"), 1.12);
+}
+
+TEST(SharedScanSchedulingTest, PartitionsOfAQueryTakeTurns) {
+  World world({.storage_thread_count = 1}, /*seed=*/1);
+  const JobShape job{.segment_count = 40, .tasks_per_segment = 8, .group_id = "partitions"};
+  const Client& first = world.add_client(job);
+  const Client& second = world.add_client(job, {.start_time = 10ms});
+  world.run_clients(600s);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_NEAR(to_seconds(first.get_elapsed_time()) / to_seconds(second.get_elapsed_time()), 1, 0.1);
+}
+
 TEST(SharedScanSchedulingTest, ScansLeaveASlowDiskWithAllTheirMembers) {
   const Figures figures = measure_archive_load({.seed = 102, .disk_slowdown = 5}).value();
 

@@ -23,6 +23,8 @@ constexpr double kMaxPartialBytesOverPool = 2;
 // journal/design/scan-prefetch.md explains these values.
 constexpr std::size_t kRunningPrefetchesPerDisk = 2;
 constexpr std::size_t kPrefetchedScansPerDisk = 32;
+/// A prefetched scan precedes those of shorter jobs that arrive later, and no longer moves.
+constexpr std::size_t kPrefetchedScatteredScansPerDisk = 4;
 constexpr std::size_t kHighBacklogPercent = 75;
 constexpr std::size_t kMaxCachedPrefetchCount = 8;
 
@@ -290,7 +292,7 @@ const std::vector<WorkerExecution*>& ScanQueue::get_members(
 
 void ScanQueue::handle_tick() {
   leading_job_bytes_ = 0;
-  if (!is_prefetch_enabled_ || !are_tiles_scattered()) {
+  if (!are_tiles_scattered()) {
     return;
   }
   LeadingJob leader;
@@ -373,7 +375,8 @@ std::vector<ScanQueue::Tile*> ScanQueue::sort_tiles() {
   }
   std::ranges::stable_sort(entries, {}, [](const auto& entry) { return entry.first; });
   // Before the CPUs' backlog stops the disks, the tile that needs the least CPU time goes first.
-  if (100 * prefetched_bytes_ > kHighBacklogPercent * context_.options.work_pool_bytes) {
+  if (!are_tiles_scattered() &&
+      100 * prefetched_bytes_ > kHighBacklogPercent * context_.options.work_pool_bytes) {
     const auto cheapest = std::ranges::min_element(
         entries, {}, [](const auto& entry) { return entry.second->jobs.size(); });
     std::rotate(entries.begin(), cheapest, cheapest + 1);
@@ -392,8 +395,10 @@ bool ScanQueue::has_eligible_loaded_scan() const {
 
 bool ScanQueue::has_enough_prefetches() const {
   const SchedulerOptions& options = context_.options;
+  const std::size_t cold_count_per_disk =
+      are_tiles_scattered() ? kPrefetchedScatteredScansPerDisk : kPrefetchedScansPerDisk;
   const std::size_t max_count_per_disk =
-      cached_prefetch_count_ < kMaxCachedPrefetchCount ? kPrefetchedScansPerDisk : 1;
+      cached_prefetch_count_ < kMaxCachedPrefetchCount ? cold_count_per_disk : 1;
   // Running work waits if its input was evicted, which more prefetches would make worse. Without
   // any prefetch, the next scans would start to wait too.
   if (const std::size_t waiter_count = context_.host.get_disk_waiter_count();

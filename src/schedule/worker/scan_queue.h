@@ -45,6 +45,9 @@ class ScanQueue {
   [[nodiscard]] const std::vector<WorkerExecution*>& get_members(
       const WorkerExecution& execution) const;
 
+  /// Returns true on a cluster so large that a node has about one scan of each tile.
+  [[nodiscard]] bool are_tiles_scattered() const;
+
   void handle_tick();
   /// Returns NodeLoad::leading_job_bytes as of the last tick.
   [[nodiscard]] double get_leading_job_bytes() const { return leading_job_bytes_; }
@@ -107,8 +110,6 @@ class ScanQueue {
   void add_job(WorkerJob& job);
   [[nodiscard]] Tile& find_or_add_tile(const ScanKey& tile_key);
   [[nodiscard]] Scan* find_scan(const ScanKey& key);
-  /// Returns true on a cluster so large that a node has about one scan of each tile.
-  [[nodiscard]] bool are_tiles_scattered() const;
   [[nodiscard]] LeadingJob find_leading_job(const Tile& tile) const;
   /// Returns the offered tiles, oldest first, and then the others by descending score. A tile
   /// whose score far exceeds those of the offered ones becomes the oldest. Scattered tiles are

@@ -13,7 +13,8 @@ constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxScanMemberCount = 64;
 constexpr double kMaxSimilarUsageRatio = 1.1;
 constexpr double kSimilarUsageAllowance = 0.02;
-/// With cold reads, a user or job may be ahead of its fair share by this much time of the node.
+/// Where scans are costly, a user or job may be ahead of its fair share by this much time of the
+/// node.
 constexpr std::chrono::duration<double> kMaxBurstDuration{2};
 /// A job is served at least once in this many scans for each job with queued work.
 constexpr std::uint64_t kMaxSkippedScansPerJob = 4;
@@ -165,6 +166,11 @@ void WorkQueue::start_members(const std::vector<WorkerExecution*>& members) {
     member->get_job().last_scan_index = started_scan_count_;
     remove_execution(*member);
   }
+  // The partitions of a query have equal ranks. They take turns, so that they end together.
+  if (const auto job = std::ranges::find(waiting_jobs_, &members.front()->get_job());
+      job != waiting_jobs_.end()) {
+    std::rotate(job, job + 1, waiting_jobs_.end());
+  }
 }
 
 bool WorkQueue::has_startable_work() const {
@@ -196,11 +202,15 @@ bool WorkQueue::is_coordinator_unreachable(const WorkerJob& job) const {
          context_.now - job.contact_time > context_.options.tuning.coordinator_timeout;
 }
 
+bool WorkQueue::are_scans_costly() const {
+  return slots_.has_cold_reads() || scans_.are_tiles_scattered();
+}
+
 bool WorkQueue::is_within_share(const SlotUsage& usage, const SlotUsage& next) const {
   const double slot_seconds =
       kMaxBurstDuration.count() * static_cast<double>(slots_.get_large_slot_count());
-  return slots_.has_cold_reads() ? usage.get_lead_seconds(next, context_.now) <= slot_seconds
-                                 : is_similar_usage(usage, next, context_.now);
+  return are_scans_costly() ? usage.get_lead_seconds(next, context_.now) <= slot_seconds
+                            : is_similar_usage(usage, next, context_.now);
 }
 
 void WorkQueue::keep_eligible_candidates(std::vector<Candidate>& candidates) const {
@@ -231,13 +241,12 @@ WorkerExecution* WorkQueue::select_scan(const std::vector<Candidate>& candidates
 bool WorkQueue::can_join_scan(const WorkerExecution& candidate,
                               const WorkerExecution& first) const {
   const WorkerJob& job = candidate.get_job();
-  // With cold reads, a second read of the segment would cost every user more than a member does.
-  const bool saves_disk_time =
-      slots_.has_cold_reads() &&
+  const bool saves_scan =
+      are_scans_costly() &&
       job.get_profile().segment_chunk_bytes <=
           kMaxChunkBytesRatio * first.get_job().get_profile().segment_chunk_bytes;
   return !is_backlogged(candidate) &&
-         (saves_disk_time ||
+         (saves_scan ||
           is_similar_usage(job.user_usage->slots, first.get_job().user_usage->slots, context_.now));
 }
 

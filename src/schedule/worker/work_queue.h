@@ -46,6 +46,9 @@ class WorkQueue {
   /// Such a coordinator has given its queued work to other nodes.
   [[nodiscard]] bool is_coordinator_unreachable(const WorkerJob& job) const;
   /// Returns true if a user or job with `usage` may start a scan before the one that is `next`.
+  /// Returns true if a second scan of a segment, or an order that follows the fair shares closely,
+  /// would cost every user more than a temporary lead of one user does.
+  [[nodiscard]] bool are_scans_costly() const;
   [[nodiscard]] bool is_within_share(const SlotUsage& usage, const SlotUsage& next) const;
   /// Sorts `candidates` by rank, and removes those whose user or job exceeds its share.
   void keep_eligible_candidates(std::vector<Candidate>& candidates) const;
