@@ -16,13 +16,14 @@ from dask.distributed import Client
 
 import nearcut
 from bench.common import CORE_COUNT, log_progress, time_runs
-from bench.studies import analysis
+from bench.studies import analysis, matchups
 from bench.studies.study import Comparison, Study, StudyData
 from harness.cluster import Cluster, JsonObject
 from harness.reference import assert_values_match
 
 STUDIES: dict[str, Study] = {
     **analysis.STUDIES,
+    **matchups.STUDIES,
 }
 
 
