@@ -73,7 +73,9 @@ def compare_track(
 
 
 def sample_nearest(sst: xr.Dataset, positions: dict[str, np.ndarray]) -> xr.Dataset:
-    return xr.Dataset({"sst": ("point", gather_cells(sst, find_indices(sst, positions, "nearest")))})
+    return xr.Dataset(
+        {"sst": ("point", gather_cells(sst, find_indices(sst, positions, "nearest")))}
+    )
 
 
 def sample_windows(sst: xr.Dataset, positions: dict[str, np.ndarray]) -> xr.Dataset:

@@ -465,13 +465,38 @@ class FilterMethods(abc.ABC):
         parameters: dict[str, Any] = {"lat": lat, "lon": lon}
         return self.filter("point", **parameters, **options)
 
-    def points(self, *, lat: ArrayLike, lon: ArrayLike, **options: Unpack[Placement]) -> Self:
-        """Keeps the cell nearest to each position, along the dimension `point`.
+    def points(
+        self,
+        *,
+        lat: ArrayLike,
+        lon: ArrayLike,
+        level: ArrayLike | None = None,
+        method: Literal["nearest", "linear"] | None = None,
+        window: int | None = None,
+        statistics: str | Sequence[str] | None = None,
+        allow_empty: bool | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Samples each position, along the dimension `point`.
 
-        lat: At most 100,000 latitudes.
+        lat: The latitudes; see the limits.
         lon: The longitude of each.
+        level: The level of each, or one for all. Default: all levels.
+        method: The nearest cell, or interpolation along each axis. Default: `nearest`.
+        window: The odd width in cells, up to 99, of a square around the nearest cell.
+        statistics: Of the window: `count`, `sum`, `mean`, `min`, `max`, `var`, `std`, `median` or a
+            percentile such as `p90`. Default: `mean`.
+        allow_empty: Whether it is no error if no position matches. Default: `false`.
         """
-        parameters: dict[str, Any] = {"lat": pack_positions(lat), "lon": pack_positions(lon)}
+        parameters: dict[str, Any] = {
+            "lat": pack_positions(lat),
+            "lon": pack_positions(lon),
+            "level": pack_positions(level),
+            "method": method,
+            "window": window,
+            "statistics": statistics,
+            "allow_empty": allow_empty,
+        }
         return self.filter("points", **parameters, **options)
 
     def track(
@@ -481,21 +506,37 @@ class FilterMethods(abc.ABC):
         tolerance_hours: float | None = None,
         lat: ArrayLike,
         lon: ArrayLike,
+        level: ArrayLike | None = None,
+        method: Literal["nearest", "linear"] | None = None,
+        window: int | None = None,
+        statistics: str | Sequence[str] | None = None,
+        allow_empty: bool | None = None,
         **options: Unpack[Placement],
     ) -> Self:
-        """Keeps the value nearest to each time and position, along the dimension `point`.
+        """Samples each time and position, along the dimension `point`.
 
         time: The time of each position, in any order. A partial date means the start of its period.
-        tolerance_hours: The largest distance to the matched step. Default: half the dataset's
+        tolerance_hours: The largest distance to a matched step. Default: half the dataset's
             spacing.
-        lat: At most 100,000 latitudes.
+        lat: The latitudes; see the limits.
         lon: The longitude of each.
+        level: The level of each, or one for all. Default: all levels.
+        method: The nearest cell, or interpolation along each axis. Default: `nearest`.
+        window: The odd width in cells, up to 99, of a square around the nearest cell.
+        statistics: Of the window: `count`, `sum`, `mean`, `min`, `max`, `var`, `std`, `median` or a
+            percentile such as `p90`. Default: `mean`.
+        allow_empty: Whether it is no error if no position matches. Default: `false`.
         """
         parameters: dict[str, Any] = {
             "time": pack_positions(time),
             "tolerance_hours": tolerance_hours,
             "lat": pack_positions(lat),
             "lon": pack_positions(lon),
+            "level": pack_positions(level),
+            "method": method,
+            "window": window,
+            "statistics": statistics,
+            "allow_empty": allow_empty,
         }
         return self.filter("track", **parameters, **options)
 

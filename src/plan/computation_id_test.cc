@@ -166,7 +166,8 @@ const std::vector<FilterVariants> kFilterVariants = {
       R"({"geometry": {"coordinates": [[[-170, 0], [3, 0], [3, 3], [20, 3]]]}})"}},
     {R"({"name": "point", "lat": 1, "lon": 2})", {R"({"lat": 2})", R"({"lon": 1})"}},
     {R"({"name": "points", "lat": [1, 2], "lon": [2, 3]})",
-     {R"({"lat": [2, 1]})", R"({"lon": [2, 1]})"}},
+     {R"({"lat": [2, 1]})", R"({"lon": [2, 1]})", R"({"method": "linear"})", R"({"window": 1})",
+      R"({"window": 3})", R"({"window": 3, "statistics": ["median"]})"}},
     {R"({"name": "track", "time": ["1970-01-02"], "lat": [1], "lon": [2]})",
      {R"({"time": ["1970-01-03"]})", R"({"lat": [2]})", R"({"lon": [1]})",
       R"({"tolerance_hours": 1})"}}};

@@ -6,6 +6,7 @@
 
 #include "filters/common/output_buffer.h"
 #include "filters/common/variables.h"
+#include "filters/select/axis_blocks.h"
 #include "grid/axis_factory.h"
 
 namespace nearcut {
@@ -14,39 +15,23 @@ namespace {
 /// The points of a result segment, if consecutive points share chunks.
 constexpr std::int64_t kPointsPerSegment = 4096;
 
-/// Numbers the segments and chunks along one axis.
-struct AxisBlocks {
-  explicit AxisBlocks(std::span<const Boundary> boundaries) {
-    std::int32_t segment = 0;
-    std::int32_t chunk = 0;
-    for (const Boundary boundary : boundaries) {
-      segments.push_back(segment += boundary >= Boundary::segment ? 1 : 0);
-      chunks.push_back(chunk += boundary >= Boundary::chunk ? 1 : 0);
-    }
-  }
-
-  std::vector<std::int32_t> segments;
-  std::vector<std::int32_t> chunks;
-};
-
 /// The points, grouped so that each input chunk is read once per unit of work.
 class PointSet {
  public:
-  PointSet(const Schema& input, std::vector<std::optional<PointCell>> point_cells, bool has_times)
-      : cells(std::move(point_cells)), is_track(has_times), chunk_by_point(cells.size()) {
-    const AxisBlocks time(input.time_boundaries);
+  PointSet(const Schema& input, std::vector<std::optional<PointCell>> point_cells)
+      : cells(std::move(point_cells)), chunk_by_point(cells.size()) {
     const AxisBlocks lat(input.lat_boundaries);
     const AxisBlocks lon(input.lon_boundaries);
     // Consecutive points usually share a chunk, so only the first of each such run is sorted.
-    using ChunkPosition = std::array<std::int32_t, 5>;
+    using ChunkPosition = std::array<std::int32_t, 4>;
     std::vector<std::pair<ChunkPosition, IndexRange>> runs;
     for (std::int64_t point = 0; point < std::ssize(cells); ++point) {
       if (!cells[point]) {
         continue;
       }
-      const auto [step, row, x] = *cells[point];
-      const ChunkPosition position{lat.segments[row], lon.segments[x], time.chunks[step],
-                                   lat.chunks[row], lon.chunks[x]};
+      const auto [row, x] = *cells[point];
+      const ChunkPosition position{lat.segments[row], lon.segments[x], lat.chunks[row],
+                                   lon.chunks[x]};
       if (runs.empty() || runs.back().first != position) {
         runs.emplace_back(position, IndexRange{point, point});
       }
@@ -60,7 +45,7 @@ class PointSet {
       std::fill_n(chunk_by_point.begin() + points.begin, points.size(), chunk);
     }
     chunk_count = chunk + 1;
-    boundaries = is_track ? divide_track() : divide_points();
+    boundaries = divide_points();
     if (2 * count_chunk_reads() > 3 * chunk_count) {
       std::ranges::fill(boundaries, Boundary::none);
       std::vector<std::int32_t> storage(cells.size());
@@ -101,7 +86,6 @@ class PointSet {
   }
 
   std::vector<std::optional<PointCell>> cells;
-  bool is_track;
   std::vector<std::int32_t> chunk_by_point;
   std::int64_t chunk_count = 0;
   std::vector<Boundary> boundaries;
@@ -109,19 +93,6 @@ class PointSet {
   std::vector<std::int32_t> scattered_points;
 
  private:
-  /// Starts a task whenever the track has passed through enough chunks to be worth one.
-  std::vector<Boundary> divide_track() const {
-    constexpr std::int64_t kChunksPerTask = 64;
-    std::vector<Boundary> result(cells.size());
-    std::int64_t change_count = 0;
-    for (std::size_t point = 1; point < result.size(); ++point) {
-      if (chunk_by_point[point] != chunk_by_point[point - 1]) {
-        result[point] = ++change_count % kChunksPerTask == 0 ? Boundary::run : Boundary::chunk;
-      }
-    }
-    return result;
-  }
-
   std::vector<Boundary> divide_points() const {
     std::vector<Boundary> result(cells.size());
     for (std::size_t point = kPointsPerSegment; point < result.size(); point += kPointsPerSegment) {
@@ -199,16 +170,15 @@ class PointSampler final : public Filter {
     for (; started_region_count_ <= input_region_index; ++started_region_count_) {
       current_points_ = points_.take_chunk(pending_points_);
     }
-    for (std::size_t index = 0; index < samples_.size() && !points_.is_track; ++index) {
+    for (std::size_t index = 0; index < samples_.size(); ++index) {
       get_packing(input.time_index, index) = {input.columns[index].scale,
                                               input.columns[index].offset};
     }
     for (const std::int32_t point : current_points_) {
-      const auto [step, row, x] = *points_.cells[point];
-      if (input.lat.contains(row) && (!points_.is_track || step == input.time_index)) {
-        copy_cell(
-            input, (row - input.lat.begin) * input.get_row_stride() + x - input.lon.begin,
-            get_first_cell(points_.is_track ? 0 : input.time_index) + point - region_.lon.begin);
+      const auto [row, x] = *points_.cells[point];
+      if (input.lat.contains(row)) {
+        copy_cell(input, (row - input.lat.begin) * input.get_row_stride() + x - input.lon.begin,
+                  get_first_cell(input.time_index) + point - region_.lon.begin);
       }
     }
     return {};
@@ -227,8 +197,6 @@ class PointSampler final : public Filter {
     });
   }
 
-  MutableByteSpan get_partial() override { return sample_memory_; }
-
  private:
   StepPacking& get_packing(std::int64_t time_index, std::size_t variable_index) {
     return packings_[(time_index - region_.time.begin) * samples_.size() + variable_index];
@@ -246,13 +214,8 @@ class PointSampler final : public Filter {
       }
       const MutableColumn& target = samples_[index];
       visit_data_type(source.type, [&]<typename T>(T) {
-        const T stored = static_cast<const T*>(source.values)[source_cell];
-        if (points_.is_track && schema_.variables[index].column_type == DataType::float64) {
-          static_cast<double*>(target.values)[target_cell] =
-              static_cast<double>(stored) * source.scale + source.offset;
-        } else {
-          static_cast<T*>(target.values)[target_cell] = stored;
-        }
+        static_cast<T*>(target.values)[target_cell] =
+            static_cast<const T*>(source.values)[source_cell];
       });
       set_bit_if(true, target.validity, target_cell);
     }
@@ -277,7 +240,7 @@ class PointSamplerPlan final : public FilterPlan {
   std::vector<Region> get_input_regions(const Region& output_region) const override {
     std::vector<Region> regions = get_chunk_regions(output_region.lon);
     for (Region& region : regions) {
-      region.time = points_.is_track ? region.time : output_region.time;
+      region.time = output_region.time;
       region.level_index = output_region.level_index;
     }
     return regions;
@@ -288,21 +251,6 @@ class PointSamplerPlan final : public FilterPlan {
   }
 
   double get_nanoseconds_per_input_cell() const override { return 0.001; }
-
-  /// Tasks divide a scattered track by time, whatever the order of its points.
-  MergeAxes get_merge_axes() const override {
-    return {.time = points_.is_track && points_.is_scattered()};
-  }
-
-  std::size_t get_partial_bytes(const Region& output_region) const override {
-    return measure_sample_bytes(get_output_schema(), output_region);
-  }
-
-  /// A point's bytes are zero in all partials but one.
-  Status merge_partials(const Region&, MutableByteSpan left, ByteSpan right) const override {
-    std::ranges::transform(left, right, left.begin(), std::bit_or());
-    return {};
-  }
 
  private:
   /// Returns the bounds of the points `point_range` in each chunk.
@@ -315,8 +263,8 @@ class PointSamplerPlan final : public FilterPlan {
     for (auto points = points_.sort_by_chunk(point_range, storage); !points.empty();) {
       std::optional<Region> bounds;
       for (const std::int32_t point : points_.take_chunk(points)) {
-        const auto [step, row, x] = *points_.cells[point];
-        bounds = extend_bounds(bounds, {{step, step + 1}, 0, {row, row + 1}, {x, x + 1}});
+        const auto [row, x] = *points_.cells[point];
+        bounds = extend_bounds(bounds, {{0, 1}, 0, {row, row + 1}, {x, x + 1}});
       }
       regions.push_back(*bounds);
     }
@@ -335,24 +283,15 @@ class PointSamplerPlan final : public FilterPlan {
 }  // namespace
 
 std::unique_ptr<FilterPlan> create_point_sampler_plan(const Schema& input_schema, Axis point_axis,
-                                                      std::vector<std::optional<PointCell>> cells,
-                                                      bool is_track) {
-  PointSet points(input_schema, std::move(cells), is_track);
+                                                      std::vector<std::optional<PointCell>> cells) {
+  PointSet points(input_schema, std::move(cells));
   Schema schema = input_schema;
   schema.grid.lat = std::make_shared<Axis>(make_absent_axis("lat"));
   schema.grid.lon = std::make_shared<Axis>(std::move(point_axis));
   schema.lat_boundaries = {Boundary::none};
   schema.lon_boundaries = std::move(points.boundaries);
-  if (is_track) {
-    schema.grid.time = std::make_shared<Axis>(make_absent_axis("time"));
-    schema.time_boundaries = {Boundary::none};
-  }
   for (StreamVariable& variable : schema.variables) {
     ensure_fill_value(variable);
-    // The row of a track joins time steps with different packings.
-    if (is_track && !is_integer_variable(variable)) {
-      variable.column_type = DataType::float64;
-    }
   }
   return std::make_unique<PointSamplerPlan>(std::move(schema), std::move(points));
 }

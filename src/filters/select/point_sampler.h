@@ -10,16 +10,13 @@
 namespace nearcut {
 
 struct PointCell {
-  /// Used only by a track.
-  std::int32_t time_index = 0;
   std::int32_t lat_index = 0;
   std::int32_t lon_index = 0;
 };
 
 /// Returns the plan of a filter whose last axis, `point_axis`, has the value of each of `cells`. A
-/// point without a cell is missing. A track has one value per point, and no time axis.
+/// point without a cell is missing. The values stay packed.
 [[nodiscard]] std::unique_ptr<FilterPlan> create_point_sampler_plan(
-    const Schema& input_schema, Axis point_axis, std::vector<std::optional<PointCell>> cells,
-    bool is_track);
+    const Schema& input_schema, Axis point_axis, std::vector<std::optional<PointCell>> cells);
 
 }  // namespace nearcut

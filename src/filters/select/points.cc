@@ -1,23 +1,26 @@
-// The filters `point`, `points` and `track`: the cells that are nearest to given positions.
+// The filters `point`, `points` and `track`: the values at given positions.
 
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <tuple>
 
 #include "filters/common/gather.h"
+#include "filters/common/variables.h"
 #include "filters/geometry/cell_search.h"
 #include "filters/registry.h"
 #include "filters/regrid/axis_weights.h"
 #include "filters/select/point_sampler.h"
 #include "filters/select/position_arrays.h"
+#include "filters/select/stencil_sampler.h"
 #include "filters/time/time_axis.h"
 #include "grid/axis_factory.h"
+#include "grid/axis_kind.h"
 
 namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxPointCount = 100000;
+constexpr std::int64_t kMaxWindowSize = 99;
 constexpr FilterTraits kTraits = {.selects_positions = true};
 
 /// The cells of positions, and their centres. A position without a cell keeps its coordinates.
@@ -37,7 +40,7 @@ std::optional<PointCell> find_nearest_cell(const Grid& grid, double lat, double 
     return std::nullopt;
   }
   return PointCell{
-      0, static_cast<std::int32_t>(rows[0].source_index),
+      static_cast<std::int32_t>(rows[0].source_index),
       static_cast<std::int32_t>(wrap_index(columns[0].source_index, grid.lon->size()))};
 }
 
@@ -52,7 +55,7 @@ PointMatches match_positions(const Grid& grid, const std::vector<double>& lat,
       matches.lat[point] = grid.lat->values[cell->lat_index];
       matches.lon[point] = grid.lon->values[cell->lon_index];
     } else if (has_geometry(grid) && native_cells[point].cell.is_found) {
-      cell = PointCell{0, native_cells[point].cell.row, native_cells[point].cell.column};
+      cell = PointCell{native_cells[point].cell.row, native_cells[point].cell.column};
       matches.lat[point] = native_cells[point].lat;
       matches.lon[point] = native_cells[point].lon;
     }
@@ -60,22 +63,27 @@ PointMatches match_positions(const Grid& grid, const std::vector<double>& lat,
   return matches;
 }
 
-/// Returns an error if no position has a cell.
+/// Returns an error if no position has a cell, unless `allows_empty`.
 Result<PointMatches> find_nearest_cells(const Grid& grid, std::string_view filter_name,
                                         const std::vector<double>& lat,
-                                        const std::vector<double>& lon) {
+                                        const std::vector<double>& lon, bool allows_empty = false) {
   NEARCUT_RETURN_IF_ERROR(check_horizontal_cells(grid, filter_name));
   if (lat.size() != lon.size() || lat.empty() || lat.size() > kMaxPointCount) {
-    return make_error(ErrorCode::invalid_argument,
-                      "filter '{}': 'lat' has {} elements and 'lon' has {}; expected the same "
-                      "number, from 1 to {}",
-                      filter_name, lat.size(), lon.size(), kMaxPointCount);
+    return make_error(
+        ErrorCode::invalid_argument,
+        "filter '{}': 'lat' has {} elements and 'lon' has {}; expected the same "
+        "number, from 1 to {}{}",
+        filter_name, lat.size(), lon.size(), kMaxPointCount,
+        lat.size() > kMaxPointCount
+            ? "; a client divides more among several queries if it downloads the result"
+            : "");
   }
   for (std::size_t point = 0; point < lat.size(); ++point) {
     NEARCUT_RETURN_IF_ERROR(check_position(lat[point], lon[point]));
   }
   PointMatches matches = match_positions(grid, lat, lon);
-  if (std::ranges::none_of(matches.cells, [](const auto& cell) { return cell.has_value(); })) {
+  if (!allows_empty &&
+      std::ranges::none_of(matches.cells, [](const auto& cell) { return cell.has_value(); })) {
     NEARCUT_ASSIGN_OR_RETURN(const Grid extent,
                              has_geometry(grid) ? make_enclosing_grid(grid, {}) : grid);
     return make_error(ErrorCode::invalid_argument,
@@ -145,113 +153,174 @@ FilterPlanResult create_point_plan(const Positions& position, const FilterArgume
   return create_gather_plan(std::move(schema), {.horizontal = std::move(mapping)});
 }
 
-FilterPlanResult create_points_plan(const Positions& positions, const FilterArguments& arguments) {
-  positions.write_normal_form(arguments.normal_form);
-  const auto& [lat, lon] = positions;
-  const Grid& grid = arguments.input_schema.grid;
-  NEARCUT_ASSIGN_OR_RETURN(const PointMatches matches,
-                           find_nearest_cells(grid, "points", lat, lon));
-  return create_point_sampler_plan(arguments.input_schema, make_point_axis(grid, matches),
-                                   matches.cells, /*is_track=*/false);
-}
+struct MatchupParameters {
+  bool is_track = false;
+  Positions positions;
+  /// Empty, or has one element per position.
+  std::vector<double> levels;
+  std::optional<double> tolerance_hours;
+  bool is_linear = false;
+  std::int32_t window_size = 1;
+  /// Empty without a window.
+  std::vector<Statistic> statistics;
+  bool allows_empty = false;
+  /// The dates can be read only in the calendar of the dataset.
+  JsonObjectReader reader;
 
-/// Prefers a step whose bounds hold `time_value`, then the nearer step, then the later one.
-std::optional<std::int64_t> find_nearest_step(const Axis& time, const Cadence& cadence,
-                                              double time_value,
-                                              std::optional<double> tolerance_hours) {
-  const auto get_cost = [&](std::int64_t step) {
-    const bool is_outside = time.lower_bounds.empty() || time_value < time.lower_bounds[step] ||
-                            time_value >= time.upper_bounds[step];
-    const double centre =
-        is_outside && !tolerance_hours ? get_step_midpoint(time, step) : time.values[step];
-    return std::tuple(is_outside, std::abs(centre - time_value), -step);
-  };
-  // A coordinate may lie outside its bounds, and bounds may overlap.
-  const std::int64_t next_by_midpoint = count_steps_before(time, time_value);
-  const std::int64_t next_by_coordinate =
-      std::ranges::upper_bound(time.values, time_value) - time.values.begin();
-  std::array<std::int64_t, 4> candidates = {next_by_midpoint - 1, next_by_midpoint,
-                                            next_by_coordinate - 1, next_by_coordinate};
-  for (std::int64_t& candidate : candidates) {
-    candidate = std::clamp<std::int64_t>(candidate, 0, time.size() - 1);
-  }
-  const std::int64_t step = std::ranges::min(candidates, {}, get_cost);
-  const auto [is_outside, distance, order] = get_cost(step);
-  const bool is_match =
-      !is_outside || (tolerance_hours ? distance <= *tolerance_hours * 3600
-                                      : cadence.is_nearest_step(step, time_value));
-  return is_match ? std::optional(step) : std::nullopt;
-}
+  [[nodiscard]] std::string_view get_name() const { return is_track ? "track" : "points"; }
+};
 
-/// Sets the time step of each of `cells`, or clears the cell.
-Status match_times(const FilterArguments& arguments, std::span<const double> time_values,
-                   std::optional<double> tolerance_hours,
-                   std::span<std::optional<PointCell>> cells) {
-  const Grid& grid = arguments.input_schema.grid;
-  const Cadence cadence(arguments);
-  for (std::size_t point = 0; point < cells.size(); ++point) {
-    std::optional<PointCell>& cell = cells[point];
-    if (const auto step =
-            find_nearest_step(*grid.time, cadence, time_values[point], tolerance_hours);
-        step && cell) {
-      cell->time_index = static_cast<std::int32_t>(*step);
-    } else {
-      cell.reset();
-    }
-  }
-  if (std::ranges::none_of(cells, [](const auto& cell) { return cell.has_value(); })) {
-    return make_error(ErrorCode::invalid_argument,
-                      "empty selection: no position of filter 'track' is near a time step; the "
-                      "first time is '{}', and the steps are from {} to {}",
-                      format_time_value(grid.calendar, time_values.front()),
-                      format_time_value(grid.calendar, grid.time->values.front()),
-                      format_time_value(grid.calendar, grid.time->values.back()));
+Status bind_matchups(const MatchupParameters& parameters, Schema& schema) {
+  if (!parameters.statistics.empty()) {
+    NEARCUT_ASSIGN_OR_RETURN(
+        schema.variables, describe_statistics(schema.variables, parameters.statistics, {"area"}));
+  } else if (parameters.is_linear) {
+    std::ranges::transform(schema.variables, schema.variables.begin(), make_averaged_variable);
   }
   return {};
 }
 
-struct TrackParameters {
-  Positions positions;
-  std::optional<double> tolerance_hours;
-  /// The dates can be read only in the calendar of the dataset.
-  JsonObjectReader reader;
-};
-
-FilterPlanResult create_track_plan(const TrackParameters& track, const FilterArguments& arguments) {
-  JsonObjectReader parameters = track.reader;
-  const Grid& grid = arguments.input_schema.grid;
-  const auto time_values = read_time_array(parameters, "time", grid.calendar);
-  const auto& [lat, lon] = track.positions;
-  if (time_values.size() != lat.size()) {
-    parameters.record_error(
-        fmt::format("'time' has {} elements and 'lat' has {}; expected the same number",
-                    time_values.size(), lat.size()));
+std::vector<Stencil> find_horizontal_stencils(const MatchupParameters& parameters, const Grid& grid,
+                                              const PointMatches& matches) {
+  const auto find_cells = [&](const Axis& axis, std::int32_t index, double coordinate) {
+    return parameters.is_linear ? find_linear_cells(axis, index, coordinate)
+                                : find_window_cells(axis, index, parameters.window_size / 2);
+  };
+  std::vector<Stencil> stencils(matches.cells.size(), {.lat = kEmptyStencil});
+  for (std::size_t point = 0; point < stencils.size(); ++point) {
+    if (const std::optional<PointCell>& cell = matches.cells[point]) {
+      stencils[point].lat = find_cells(*grid.lat, cell->lat_index, parameters.positions.lat[point]);
+      stencils[point].lon = find_cells(*grid.lon, cell->lon_index, parameters.positions.lon[point]);
+    }
   }
-  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+  return stencils;
+}
+
+/// Sets the time steps of `stencils`, and returns the times of the positions.
+Result<std::vector<double>> match_times(const MatchupParameters& parameters,
+                                        const FilterArguments& arguments,
+                                        std::span<Stencil> stencils) {
+  const Grid& grid = arguments.input_schema.grid;
+  JsonObjectReader reader = parameters.reader;
+  std::vector<double> time_values = read_time_array(reader, "time", grid.calendar);
+  if (time_values.size() != stencils.size()) {
+    reader.record_error(
+        fmt::format("'time' has {} elements and 'lat' has {}; expected the same number",
+                    time_values.size(), stencils.size()));
+  }
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
   NEARCUT_RETURN_IF_ERROR(check_time_axis(grid, "filter 'track'"));
-  NEARCUT_ASSIGN_OR_RETURN(PointMatches matches, find_nearest_cells(grid, "track", lat, lon));
-  std::vector<std::optional<PointCell>>& cells = matches.cells;
-  NEARCUT_RETURN_IF_ERROR(match_times(arguments, time_values, track.tolerance_hours, cells));
-  track.positions.write_normal_form(arguments.normal_form);
+  const Cadence cadence(arguments);
+  std::vector<std::int32_t> steps;
+  for (std::size_t point = 0; point < stencils.size(); ++point) {
+    const AxisStencil& time = stencils[point].time =
+        (parameters.is_linear ? find_linear_steps : find_nearest_step)(
+            *grid.time, cadence, time_values[point], parameters.tolerance_hours);
+    steps.push_back(time.count > 0 ? time.first_index : -1);
+  }
+  if (!parameters.allows_empty && std::ranges::all_of(stencils, &Stencil::is_empty)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "empty selection: no position of filter 'track' is {}; the first time is "
+                      "'{}', and the steps are from {} to {}",
+                      parameters.is_linear ? "between time steps" : "near a time step",
+                      format_time_value(grid.calendar, time_values.front()),
+                      format_time_value(grid.calendar, grid.time->values.front()),
+                      format_time_value(grid.calendar, grid.time->values.back()));
+  }
   arguments.normal_form.add_list("time", time_values);
-  arguments.normal_form.add_values("tolerance_hours", track.tolerance_hours.value_or(-1));
-  std::vector<std::int32_t> steps(cells.size());
-  std::ranges::transform(cells, steps.begin(),
-                         [](const auto& cell) { return cell ? cell->time_index : -1; });
+  arguments.normal_form.add_values("tolerance_hours", parameters.tolerance_hours.value_or(-1));
   arguments.selection_form.add_list("steps", steps);
-  AuxiliaryCoordinate times{grid.time->name, time_values, grid.time->attributes};
-  for (std::size_t point = 0; point < cells.size(); ++point) {
-    if (const std::optional<PointCell>& cell = cells[point]) {
-      times.values[point] = grid.time->values[cell->time_index];
-    } else {
+  return time_values;
+}
+
+Status match_levels(const MatchupParameters& parameters, const Axis& level,
+                    std::span<Stencil> stencils) {
+  if (!is_dimension_of_kind(level, AxisKind::level)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter '{}' has 'level', but its input has no such dimension",
+                      parameters.get_name());
+  }
+  for (std::size_t point = 0; point < stencils.size(); ++point) {
+    stencils[point].level = (parameters.is_linear ? find_linear_levels : find_nearest_level)(
+        level, parameters.levels[point]);
+  }
+  if (!parameters.allows_empty && std::ranges::all_of(stencils, [](const Stencil& stencil) {
+        return stencil.level.count == 0;
+      })) {
+    return make_error(ErrorCode::invalid_argument,
+                      "empty selection: no 'level' of filter '{}' is within the levels from {} to "
+                      "{}; the first is {}",
+                      parameters.get_name(), level.values.front(), level.values.back(),
+                      parameters.levels.front());
+  }
+  return {};
+}
+
+/// Puts the coordinates along `axis` first. Only a position that is matched to one cell has that
+/// cell's coordinate instead of its own.
+void add_point_coordinate(const Axis& axis, AxisStencil Stencil::* member, bool is_linear,
+                          std::span<const Stencil> stencils, std::vector<double> values,
+                          Axis& point_axis) {
+  for (std::size_t point = 0; point < stencils.size() && !is_linear; ++point) {
+    if (!stencils[point].is_empty()) {
+      values[point] = axis.values[(stencils[point].*member).first_index];
+    }
+  }
+  auto& coordinates = point_axis.auxiliary_coordinates;
+  coordinates.insert(coordinates.begin(), {axis.name, std::move(values), axis.attributes});
+}
+
+FilterPlanResult create_matchup_plan(const MatchupParameters& parameters,
+                                     const FilterArguments& arguments) {
+  const Grid& grid = arguments.input_schema.grid;
+  const auto& [lat, lon] = parameters.positions;
+  NormalForm& form = arguments.normal_form;
+  parameters.positions.write_normal_form(form);
+  form.add_list("levels", parameters.levels);
+  form.add_values("method", parameters.is_linear, parameters.window_size);
+  write_statistics(parameters.statistics, form);
+  if (parameters.is_linear) {
+    NEARCUT_RETURN_IF_ERROR(
+        check_horizontal_axes(grid, fmt::format("{}' with method 'linear", parameters.get_name())));
+  }
+  NEARCUT_ASSIGN_OR_RETURN(
+      PointMatches matches,
+      find_nearest_cells(grid, parameters.get_name(), lat, lon, parameters.allows_empty));
+  StencilSampling sampling{.has_times = parameters.is_track,
+                           .has_levels = !parameters.levels.empty(),
+                           .statistics = parameters.statistics};
+  if (!sampling.has_times && !sampling.has_levels && !parameters.is_linear &&
+      sampling.statistics.empty()) {
+    return create_point_sampler_plan(arguments.input_schema, make_point_axis(grid, matches),
+                                     matches.cells);
+  }
+  std::vector<Stencil>& stencils = sampling.stencils =
+      find_horizontal_stencils(parameters, grid, matches);
+  if (sampling.has_levels) {
+    NEARCUT_RETURN_IF_ERROR(match_levels(parameters, *grid.level, stencils));
+  }
+  std::vector<double> time_values;
+  if (sampling.has_times) {
+    NEARCUT_ASSIGN_OR_RETURN(time_values, match_times(parameters, arguments, stencils));
+  }
+  for (std::size_t point = 0; point < stencils.size(); ++point) {
+    if (parameters.is_linear || stencils[point].is_empty()) {
       matches.lat[point] = lat[point];
       matches.lon[point] = lon[point];
     }
   }
   Axis axis = make_point_axis(grid, matches);
-  axis.auxiliary_coordinates.insert(axis.auxiliary_coordinates.begin(), std::move(times));
-  return create_point_sampler_plan(arguments.input_schema, std::move(axis), std::move(cells),
-                                   /*is_track=*/true);
+  if (sampling.has_levels) {
+    add_point_coordinate(*grid.level, &Stencil::level, parameters.is_linear, stencils,
+                         parameters.levels, axis);
+  }
+  if (sampling.has_times) {
+    add_point_coordinate(*grid.time, &Stencil::time, parameters.is_linear, stencils,
+                         std::move(time_values), axis);
+  }
+  Schema schema = arguments.input_schema;
+  NEARCUT_RETURN_IF_ERROR(bind_matchups(parameters, schema));
+  return create_stencil_sampler_plan(std::move(schema), std::move(axis), std::move(sampling));
 }
 
 LogicalFilter parse_point(JsonObjectReader& reader) {
@@ -265,23 +334,66 @@ Positions read_positions(JsonObjectReader& reader) {
   return {read_coordinate_array(reader, "lat"), read_coordinate_array(reader, "lon")};
 }
 
-LogicalFilter parse_points(JsonObjectReader& reader) {
-  return make_logical_filter({kTraits}, read_positions(reader), create_points_plan);
+/// A single level applies to all positions.
+std::vector<double> read_levels(JsonObjectReader& reader, std::size_t position_count) {
+  if (reader.find_member("level") == nullptr) {
+    return {};
+  }
+  std::vector<double> levels = read_coordinate_array(reader, "level");
+  if (levels.size() == 1) {
+    levels.assign(position_count, double{levels.front()});
+  }
+  if (levels.size() != position_count ||
+      !std::ranges::all_of(levels, [](double level) { return std::isfinite(level); })) {
+    reader.record_error(
+        fmt::format("'level' has {} elements and 'lat' has {}; expected one finite number, or one "
+                    "for each position",
+                    levels.size(), position_count));
+  }
+  return levels;
 }
 
-LogicalFilter parse_track(JsonObjectReader& reader) {
-  if (reader.find_member("time") == nullptr) {
+LogicalFilter parse_matchups(bool is_track, JsonObjectReader& reader) {
+  if (is_track && reader.find_member("time") == nullptr) {
     reader.record_error("'time' is required");
   }
-  TrackParameters track{read_positions(reader),
-                        reader.get_in_range<double>("tolerance_hours", 0, 1e9), reader};
-  return make_logical_filter({kTraits}, std::move(track), create_track_plan);
+  Positions positions = read_positions(reader);
+  std::vector<double> levels = read_levels(reader, positions.lat.size());
+  const auto tolerance_hours =
+      is_track ? reader.get_in_range<double>("tolerance_hours", 0, 1e9) : std::nullopt;
+  const bool is_linear = reader.get_choice("method", {"nearest", "linear"}) == "linear";
+  const auto window_size = reader.get_in_range<std::int64_t>("window", 1, kMaxWindowSize);
+  std::vector<Statistic> statistics;
+  if (window_size) {
+    statistics = read_statistics(reader, ReducedDomain::window);
+    if (*window_size % 2 == 0) {
+      reader.record_error(fmt::format("'window' is {}; expected an odd number", *window_size));
+    } else if (is_linear) {
+      reader.record_error("'window' and method 'linear' exclude each other");
+    }
+  } else if (reader.find_member("statistics") != nullptr) {
+    reader.record_error("'statistics' needs 'window'");
+  }
+  const bool allows_empty = reader.get_optional<bool>("allow_empty").value_or(false);
+  FilterTraits traits = kTraits;
+  traits.averages_values = is_linear || std::ranges::any_of(statistics, &Statistic::is_average);
+  traits.combines_cells = is_linear || window_size.has_value();
+  return make_logical_filter(
+      {traits},
+      MatchupParameters{is_track, std::move(positions), std::move(levels), tolerance_hours,
+                        is_linear, static_cast<std::int32_t>(window_size.value_or(1)),
+                        std::move(statistics), allows_empty, reader},
+      create_matchup_plan, bind_matchups);
 }
 
 }  // namespace
 
 FilterDefinition define_point_filter() { return {"point", parse_point}; }
-FilterDefinition define_points_filter() { return {"points", parse_points}; }
-FilterDefinition define_track_filter() { return {"track", parse_track}; }
+FilterDefinition define_points_filter() {
+  return {"points", std::bind_front(parse_matchups, /*is_track=*/false)};
+}
+FilterDefinition define_track_filter() {
+  return {"track", std::bind_front(parse_matchups, /*is_track=*/true)};
+}
 
 }  // namespace nearcut

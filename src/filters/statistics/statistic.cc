@@ -72,27 +72,29 @@ std::vector<Statistic> list_named_statistics(ReducedDomain domain) {
     }
   };
   append_moments({count, sum, mean, min, max, variance, standard_deviation});
-  append_moments(domain == ReducedDomain::time
-                     ? std::vector{slope, slope_error, time_of_min, time_of_max}
-                     : std::vector{total_weight});
+  if (domain == ReducedDomain::time) {
+    append_moments({slope, slope_error, time_of_min, time_of_max});
+  } else if (domain == ReducedDomain::space) {
+    append_moments({total_weight});
+  }
   return statistics;
 }
 
 Result<Statistic> parse_statistic(const std::string& name, ReducedDomain domain) {
-  const bool is_time = domain == ReducedDomain::time;
+  const bool has_percentiles = domain == ReducedDomain::time || domain == ReducedDomain::window;
   std::vector<std::string> valid_names;
   for (const Statistic& statistic : list_named_statistics(domain)) {
     if (name == valid_names.emplace_back(statistic.name)) {
       return statistic;
     }
   }
-  if (auto statistic = parse_percentile(name); statistic && is_time) {
+  if (auto statistic = parse_percentile(name); statistic && has_percentiles) {
     return *std::move(statistic);
   }
-  return make_error(ErrorCode::invalid_argument,
-                    "unknown statistic '{:.80}'; valid statistics: {}{}", name,
-                    join_names(valid_names),
-                    is_time ? ", median, and percentiles from p0 to p100, such as p90" : "");
+  return make_error(
+      ErrorCode::invalid_argument, "unknown statistic '{:.80}'; valid statistics: {}{}", name,
+      join_names(valid_names),
+      has_percentiles ? ", median, and percentiles from p0 to p100, such as p90" : "");
 }
 
 std::string multiply_units(const StreamVariable& source, const std::string& factor) {

@@ -35,7 +35,7 @@ struct Statistic {
   }
 };
 
-enum class ReducedDomain : std::uint8_t { time, space, level };
+enum class ReducedDomain : std::uint8_t { time, space, level, window };
 
 /// Reads the member "statistics", which defaults to the mean, and drops repeated names. Records an
 /// error in `parameters` for an empty list or a name that `domain` lacks.

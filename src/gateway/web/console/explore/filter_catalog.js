@@ -123,12 +123,22 @@ export const BUILTIN_FILTERS = {
   points: {
     lat: { type: "numbers", hint: "1, 2, …" },
     lon: { type: "numbers", hint: "1, 2, …" },
+    level: { type: "numbers", hint: "1, 2, …", isAdvanced: true },
+    method: { type: "text", choices: ["nearest", "linear"] },
+    window: { type: "number" },
+    statistics: { type: "names", hint: "median, std, count" },
+    allow_empty: { type: "json", choices: ["true", "false"], isAdvanced: true },
   },
   track: {
     time: { type: "names", hint: "2020-01-01T06:00, …", isWide: true },
     tolerance_hours: { type: "number", isAdvanced: true },
     lat: { type: "numbers", hint: "1, 2, …" },
     lon: { type: "numbers", hint: "1, 2, …" },
+    level: { type: "numbers", hint: "1, 2, …", isAdvanced: true },
+    method: { type: "text", choices: ["nearest", "linear"] },
+    window: { type: "number" },
+    statistics: { type: "names", hint: "median, std, count" },
+    allow_empty: { type: "json", choices: ["true", "false"], isAdvanced: true },
   },
   difference: {
     other: { type: "text", hint: "DATASET:VARIABLE" },
