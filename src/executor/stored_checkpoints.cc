@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "net/handshake.h"
+#include "plan/reuse/stream_identity.h"
 
 namespace nearcut {
 namespace {
@@ -40,6 +41,11 @@ PartialKey make_key(const JobIdentity& job, const Subtree& subtree) {
           std::bit_cast<decltype(PartialKey::variant)>(name)};
 }
 
+PartialKey make_root_key(const JobIdentity& job, const Subtree& root) {
+  return {compute_digest<PartialGroup>(fmt::format("roots {} {}", kProtocolVersion, job.reuse_id)),
+          std::bit_cast<decltype(PartialKey::variant)>(CheckpointName{.subtree = root})};
+}
+
 }  // namespace
 
 std::vector<Subtree> StoredCheckpoints::list_checkpoints(const JobIdentity& job) {
@@ -68,13 +74,42 @@ void StoredCheckpoints::remove_checkpoint(const JobIdentity& job, const Subtree&
   store_.remove_entry(make_key(job, subtree));
 }
 
+std::vector<Subtree> StoredCheckpoints::list_cached_roots(const JobIdentity& job) {
+  std::vector<Subtree> roots;
+  for (const PartialKey& key : store_.LocalPartialStore::list_keys(make_root_key(job, {}).group)) {
+    roots.push_back(std::bit_cast<CheckpointName>(key.variant).subtree);
+  }
+  return roots;
+}
+
+void StoredCheckpoints::write_cached_root(const JobIdentity& job,
+                                          const std::vector<std::string>& dataset_uuids,
+                                          const Subtree& root, std::shared_ptr<const Block> partial,
+                                          double input_bytes) {
+  EntryInfo info{.dataset_uuids = dataset_uuids,
+                 .locality_id = compute_crc32c(as_byte_span(job.reuse_id))};
+  estimate_savings(static_cast<std::uint64_t>(input_bytes), info);
+  store_.write_shared_entry(make_root_key(job, root), std::move(partial), std::move(info));
+}
+
+std::optional<Block> StoredCheckpoints::read_partial(const JobIdentity& job,
+                                                     const Subtree& subtree) {
+  // Unlike copy_entry(), this counts as a use of the entry.
+  if (const auto root = job.reuse_id.empty()
+                            ? nullptr
+                            : store_.LocalPartialStore::read_entry(make_root_key(job, subtree))) {
+    return copy_to_block(root->get_bytes());
+  }
+  return store_.copy_entry(make_key(job, subtree));
+}
+
 void StoredCheckpoints::load_checkpoint(WorkId work_id, const JobIdentity& job,
                                         const Subtree& subtree) {
-  threads_.post([this, work_id, key = make_key(job, subtree), user = job.user] {
-    const DiskClientScope disk_client(make_query_client(user, /*is_small=*/false));
+  threads_.post([this, work_id, subtree, job = JobIdentity(job)] {
+    const DiskClientScope disk_client(make_query_client(job.user, /*is_small=*/false));
     exchange_thread_observer(this);
     scheduler_.post_input(
-        [work_id, partial = store_.copy_entry(key)](Scheduler& scheduler) mutable {
+        [work_id, partial = read_partial(job, subtree)](Scheduler& scheduler) mutable {
           scheduler.handle_checkpoint_loaded(work_id, std::move(partial));
         });
   });

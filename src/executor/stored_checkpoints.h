@@ -11,8 +11,8 @@
 
 namespace nearcut {
 
-/// Keeps the checkpoints of jobs as entries of the partial store. The partitions of a job have one
-/// PartialGroup.
+/// Keeps the checkpoints and the cached roots of jobs as entries of the partial store. The
+/// checkpoints of all partitions of a job have one PartialGroup.
 class StoredCheckpoints final : public schedule::CheckpointArchive, private BlockingObserver {
  public:
   /// The arguments must outlive the object.
@@ -24,6 +24,10 @@ class StoredCheckpoints final : public schedule::CheckpointArchive, private Bloc
                         const schedule::Subtree& subtree,
                         std::shared_ptr<const Block> partial) override;
   void remove_checkpoint(const JobIdentity& job, const schedule::Subtree& subtree) override;
+  [[nodiscard]] std::vector<schedule::Subtree> list_cached_roots(const JobIdentity& job) override;
+  void write_cached_root(const JobIdentity& job, const std::vector<std::string>& dataset_uuids,
+                         const schedule::Subtree& root, std::shared_ptr<const Block> partial,
+                         double input_bytes) override;
   void load_checkpoint(WorkId work_id, const JobIdentity& job,
                        const schedule::Subtree& subtree) override;
 
@@ -33,6 +37,9 @@ class StoredCheckpoints final : public schedule::CheckpointArchive, private Bloc
   void stop_loads();
 
  private:
+  [[nodiscard]] std::optional<Block> read_partial(const JobIdentity& job,
+                                                  const schedule::Subtree& subtree);
+
   void begin_blocking(WaitCause /*cause*/) override {}
   void end_blocking() override {}
   [[nodiscard]] bool is_cancelled() const override { return is_stopping_; }

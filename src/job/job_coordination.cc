@@ -4,6 +4,7 @@
 #include "executor/capacity.h"
 #include "job/stored_sizes.h"
 #include "plan/inputs/planned_input.h"
+#include "plan/reuse/work_reuse.h"
 
 namespace nearcut {
 namespace {
@@ -15,6 +16,13 @@ std::size_t find_min_combine_pool_bytes(const Membership& membership) {
     byte_count = std::min(byte_count, compute_query_pools(member).combine_bytes);
   }
   return byte_count;
+}
+
+std::string make_reuse_id(const QueryPlan& plan) {
+  const auto can_reuse = [](const QueryPlan* part) { return can_reuse_work(*part, {}); };
+  return std::ranges::all_of(list_all_plans(plan), can_reuse)
+             ? compute_sha256(as_byte_span(plan.computation_id + plan.query_text))
+             : std::string();
 }
 
 }  // namespace
@@ -30,7 +38,8 @@ JobRequest make_job_request(JobServices& services, const JobKey& key,
   return {
       .coordinator_id = std::stoull(generate_random_hex(sizeof(CoordinatorId)), nullptr, 16) | 1U,
       .identity = {fmt::format("{}.{:.32}", key.job_id, compute_sha256(as_byte_span(scope))),
-                   key.user_name, is_small, job->specification, /*group_id=*/key.job_id},
+                   key.user_name, is_small, job->specification, /*group_id=*/key.job_id,
+                   is_small ? std::string() : make_reuse_id(job->get_plan())},
       .description = job,
       .stored_ratios = fetch_stored_ratios(services.context.rpc, *job),
       .storage_node_ids = list_node_ids(membership, NodeRole::storage),

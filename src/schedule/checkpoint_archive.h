@@ -22,7 +22,13 @@ class CheckpointArchive {
                                 const std::vector<std::string>& dataset_uuids,
                                 const Subtree& subtree, std::shared_ptr<const Block> partial) = 0;
   virtual void remove_checkpoint(const JobIdentity& job, const Subtree& subtree) = 0;
-  /// Calls Scheduler::handle_checkpoint_loaded() once. The memory of the partial is reserved.
+  /// These two require a JobIdentity::reuse_id. A root saves reading `input_bytes`.
+  [[nodiscard]] virtual std::vector<Subtree> list_cached_roots(const JobIdentity& job) = 0;
+  virtual void write_cached_root(const JobIdentity& job,
+                                 const std::vector<std::string>& dataset_uuids, const Subtree& root,
+                                 std::shared_ptr<const Block> partial, double input_bytes) = 0;
+  /// Loads a checkpoint or a cached root, and calls Scheduler::handle_checkpoint_loaded() once. The
+  /// memory of the partial is reserved.
   virtual void load_checkpoint(WorkId work_id, const JobIdentity& job, const Subtree& subtree) = 0;
 };
 

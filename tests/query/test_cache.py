@@ -274,6 +274,43 @@ def test_cached_query_keeps_its_bytes_when_a_node_misses_a_correction():
         assert is_old_version_unchanged
 
 
+def test_repeated_large_query_takes_the_roots_of_its_first_run():
+    with (
+        start_cluster(3, 1, arguments=["--threads", 2], uses_cache=True) as cluster,
+        nearcut.connect(cluster.config_path) as client,
+    ):
+        options = ["--days", 128, "--resolution", 0.5, "--segment-shape", "4,180,720"]
+        cluster.run("generate", "sst", *options)
+        filters = [{"name": "regrid", "resolution": 30}, REDUCERS[3][0]]
+        query = make_query("sst", filters, lon=[-180, 0])
+
+        def runs_no_task():
+            statistics = compare_with_fresh_result(client, query)
+            is_complete = statistics["cached_bytes"] == statistics["selected_bytes"]
+            return is_complete and sum(statistics["task_counts_by_cut"]) == 0
+
+        wait_until(runs_no_task, "the query runs no task")
+        compare_with_fresh_result(client, make_query("sst", filters, lon=[0, 180]))
+        cluster.stop()
+        cluster.start()
+        wait_until(runs_no_task, "the query runs no task after a restart")
+
+        for node_index in range(3):
+            with cluster.pause_node(cluster.get_nodes("storage")[node_index]):
+                compare_with_fresh_result(client, query)
+
+        cluster.stop()
+        for path in cluster.directory.glob("data/*/partials/*.data"):
+            content = bytearray(path.read_bytes())
+            content[1000::500] = bytes(byte ^ 1 for byte in content[1000::500])
+            path.write_bytes(content)
+        cluster.start()
+        assert sum(compare_with_fresh_result(client, query)["task_counts_by_cut"]) > 0
+
+        cluster.run("dataset", "remove-steps", "sst", "--time", "2020-02-01", "--yes")
+        compare_with_fresh_result(client, query)
+
+
 def test_command_line_disables_the_cache(cluster, client, dataset_name, tmp_path):
     ingest_days(cluster, dataset_name, range(32), 0)
     query_path, statistics_path = tmp_path / "query.json", tmp_path / "statistics.json"

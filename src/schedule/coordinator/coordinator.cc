@@ -116,8 +116,11 @@ void Coordinator::handle_tick() {
     }
   }
   if (job_.sessions.is_batched() && job_.node.scan_job_count > 1) {
+    // A partition skips the segments of the others, which are not complete.
+    const std::int64_t skipped_count =
+        job_.request.is_missing_in_other_partition ? segments_.get_skipped_segment_count() : 0;
     job_.sessions.set_completed_fraction(
-        (static_cast<double>(job_.statistics.completed_segment_count) +
+        (static_cast<double>(job_.statistics.completed_segment_count - skipped_count) +
          segments_.get_partial_progress()) /
         static_cast<double>(job_.description.get_segment_count()));
   }
@@ -240,6 +243,11 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
       if (!readability_check_) {
         segments_.handle_retained_partial(
             {decode_subtree(event.saved_partial()), &session, /*is_saved=*/true});
+      }
+      break;
+    case wire::Event::kCachedRoot:
+      if (!readability_check_) {
+        segments_.handle_cached_root(decode_subtree(event.cached_root()), session);
       }
       break;
     case wire::Event::kOrphan:

@@ -40,6 +40,13 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
       find_covering_entry(segment->held_partials, subtree) != segment->held_partials.end()) {
     return;
   }
+  if (segment->restorations.contains(subtree)) {
+    if (subtree == segment->get_root() && cached_segment_ids_.erase(segment->id) > 0) {
+      job_.statistics.cached_bytes += count_missing_input_bytes(*segment);
+    } else if (!segment->is_edge) {
+      ++job_.statistics.restored_partial_count;
+    }
+  }
   replace_descendants(segment->held_partials, subtree) = job_.node.now;
   for (const std::int64_t task_index : list_tasks_inside(segment->unfinished_tasks, subtree)) {
     segment->unfinished_tasks.erase(task_index);
@@ -50,8 +57,6 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
     dispatcher_.finish_task({segment->id, task_index});
   }
   set_move_times(*segment);
-  job_.statistics.restored_partial_count +=
-      !segment->is_edge && segment->restorations.contains(subtree) ? 1 : 0;
   release_restorations(*segment, subtree);
   if (subtree == segment->get_root()) {
     segment->progress_time = job_.node.now;
@@ -82,6 +87,13 @@ void SegmentTable::handle_retained_partial(const RetainedPartial& partial) {
   } else if (!dispatcher_.has_task(subtree.get_first_task()) ||
              !dispatcher_.adopt_orphan(subtree.get_first_task(), *partial.node)) {
     directory_.discard_partial(partial);
+  }
+}
+
+void SegmentTable::handle_cached_root(const Subtree& root, Session& node) {
+  if (segments_.contains(root.segment_id) || !opened_.has_segment(root.segment_id)) {
+    cached_segment_ids_.insert(root.segment_id);
+    handle_retained_partial({root, &node, /*is_saved=*/true});
   }
 }
 
@@ -225,6 +237,7 @@ void SegmentTable::evict_waiting_roots() {
 
 void SegmentTable::handle_tick() {
   dispatcher_.handle_tick();
+  abandon_overdue_roots();
   if (!checkpoint_policy_.begin_round(job_.node.now, job_.node.scan_job_count)) {
     return;
   }
@@ -411,6 +424,7 @@ void SegmentTable::open_segment(std::int64_t segment_id) {
   const std::optional<std::int64_t> first_frame_index = job_.find_first_missing_frame(segment_id);
   if (!first_frame_index) {
     ++skipped_segment_count_;
+    cached_segment_ids_.erase(segment_id);
     ++job_.statistics.completed_segment_count;
     directory_.discard_subtree({segment_id, 0, std::numeric_limits<std::int64_t>::max()});
     answer_offers(segment_id);
@@ -481,8 +495,9 @@ void SegmentTable::release_edge_segments(std::int64_t producer_id) {
 Session* SegmentTable::select_combiner(const Segment& segment) {
   for (const std::int64_t task_index : {std::int64_t{0}, segment.get_task_count() - 1}) {
     const auto partial =
-        segment.is_edge ? directory_.find_largest(make_leaf({segment.id, task_index}), segment.tree)
-                        : std::nullopt;
+        segment.is_edge || cached_segment_ids_.contains(segment.id)
+            ? directory_.find_largest(make_leaf({segment.id, task_index}), segment.tree)
+            : std::nullopt;
     if (Session* node = partial ? partial->node : nullptr;
         node != nullptr && job_.sessions.is_usable(*node) && !node->peer->should_avoid() &&
         !node->has_stalled_merge && node->is_compute_node == job_.model.combines_on_compute()) {
@@ -586,6 +601,33 @@ void SegmentTable::start_restoration(Segment& segment, const RetainedPartial& pa
       segment.destination);
 }
 
+std::uint64_t SegmentTable::count_missing_input_bytes(const Segment& segment) const {
+  std::uint64_t byte_count = 0;
+  for (TaskId task{segment.id, 0}; task.task_index < segment.get_task_count(); ++task.task_index) {
+    if (find_covering_entry(segment.held_partials, make_leaf(task)) ==
+        segment.held_partials.end()) {
+      byte_count += job_.description.locate_task(task).input_bytes;
+    }
+  }
+  return byte_count;
+}
+
+void SegmentTable::abandon_overdue_roots() {
+  if (cached_segment_ids_.empty()) {
+    return;
+  }
+  for (const auto& [segment_id, segment] : segments_) {
+    const auto restoration = segment.restorations.find(segment.get_root());
+    if (restoration == segment.restorations.end() || !cached_segment_ids_.contains(segment_id)) {
+      continue;
+    }
+    const Execution& execution = *job_.executions.find_execution(restoration->second);
+    if (job_.node.now - execution.dispatch_time > job_.node.options.tuning.task_overdue_timeout) {
+      std::ignore = fail_execution(execution, /*failed_node=*/nullptr);
+    }
+  }
+}
+
 void SegmentTable::release_restorations(Segment& segment, const Subtree& subtree) {
   auto entry = segment.restorations.lower_bound({segment.id, subtree.begin, 0});
   while (entry != segment.restorations.end() && subtree.contains(entry->first)) {
@@ -681,6 +723,7 @@ void SegmentTable::close_segment(Segment& segment) {
   release_combiner(segment);
   directory_.discard_subtree(root);
   awaited_producers_.erase(root.segment_id);
+  cached_segment_ids_.erase(root.segment_id);
   segments_.erase(root.segment_id);
 }
 

@@ -33,6 +33,7 @@ class SegmentTable : private TaskOwner {
   void handle_segment_opened(const wire::SegmentSlots& grant);
   void handle_held_partial(const wire::HeldPartial& event);
   void handle_retained_partial(const RetainedPartial& partial);
+  void handle_cached_root(const Subtree& root, Session& node);
   /// Joins the scan, now or once its tasks exist, or else declines it.
   void handle_scan_offer(const ScanOffer& offer);
   void handle_withdrawn_scan(const Session& node, const ScanKey& key) {
@@ -133,7 +134,7 @@ class SegmentTable : private TaskOwner {
   [[nodiscard]] bool is_segment_delivered(std::int64_t segment_id) const;
   /// Starts the edge segments that have been waiting only for `producer_id`.
   void release_edge_segments(std::int64_t producer_id);
-  /// Prefers a node that has an edge partial, which then need not travel.
+  /// Prefers a node that has an edge partial or a cached root, which then need not travel.
   [[nodiscard]] Session* select_combiner(const Segment& segment);
   /// Requires that all tasks of the segment have been created.
   void answer_offers(std::int64_t segment_id);
@@ -149,6 +150,10 @@ class SegmentTable : private TaskOwner {
   /// Obtains the partial of an unfinished task: from a checkpoint, an orphan or a new execution.
   void activate_task(Segment& segment, std::int64_t task_index);
   void start_restoration(Segment& segment, const RetainedPartial& partial);
+  /// Returns the input of the segment's tasks whose partials the combiner lacks.
+  [[nodiscard]] std::uint64_t count_missing_input_bytes(const Segment& segment) const;
+  /// Runs the tasks of the segments whose cached roots do not arrive.
+  void abandon_overdue_roots();
   void release_restorations(Segment& segment, const Subtree& subtree);
   /// Leaves the segment unfinalized if it must wait in the LinkQueue.
   void start_finalization(Segment& segment);
@@ -172,6 +177,8 @@ class SegmentTable : private TaskOwner {
   std::set<std::int64_t> filling_segment_ids_;
   /// The edge segments that have not started, each with its undelivered producers.
   std::map<std::int64_t, std::vector<std::int64_t>> awaited_producers_;
+  /// The segments for which a node has reported a cached root that no combiner has yet.
+  std::set<std::int64_t> cached_segment_ids_;
   /// The tasks of the segments that wait for slots.
   std::int64_t expected_task_count_ = 0;
   /// The segments with an undelivered root, and those among them without a finalization execution.

@@ -71,6 +71,7 @@ void SessionTable::open_session(Session& session) {
   message.set_is_small(request_.identity.is_small);
   message.set_specification(request_.identity.specification);
   message.set_group_id(request_.identity.group_id);
+  message.set_reuse_id(request_.identity.reuse_id);
   message.set_job_age_microseconds((context_.now - start_time_) / std::chrono::microseconds(1));
   message.set_is_resumed(request_.is_resumed);
   message.set_is_batched(is_batched());

@@ -18,6 +18,8 @@ constexpr Time kMaxWriteBurst = std::chrono::seconds(10);
 constexpr Time kRemovalDelay = std::chrono::seconds(20);
 /// A complete job's last frames are rarely lost, so its roots must save much to stay for a day.
 constexpr double kMinRootInputRatio = 1000;
+/// The cached partials of fewer tasks serve a repeated query as fast as their root does.
+constexpr std::int64_t kMinCachedRootTaskCount = 4;
 
 }  // namespace
 
@@ -30,6 +32,28 @@ const std::set<Subtree>& CheckpointWriter::open_job(const WorkerJob& job) {
     state.reported_subtrees = {subtrees.begin(), subtrees.end()};
   }
   return state.reported_subtrees;
+}
+
+std::vector<Subtree> CheckpointWriter::open_cached_roots(const WorkerJob& job) {
+  JobState* const state = find_state(job);
+  if (state == nullptr || job.identity->reuse_id.empty()) {
+    return {};
+  }
+  std::vector<Subtree> roots =
+      context_.host.find_checkpoint_archive()->list_cached_roots(*job.identity);
+  state->reported_subtrees.insert(roots.begin(), roots.end());
+  return roots;
+}
+
+void CheckpointWriter::cache_root(const WorkerJob& job, const Subtree& root,
+                                  const SharedBlock& partial) {
+  const JobState* const state = find_state(job);
+  if (state != nullptr && !job.identity->reuse_id.empty() &&
+      root.get_task_count() >= kMinCachedRootTaskCount &&
+      state->segment_input_bytes >= kMinRootInputRatio * static_cast<double>(partial->size())) {
+    context_.host.find_checkpoint_archive()->write_cached_root(
+        *job.identity, state->dataset_uuids, root, partial, state->segment_input_bytes);
+  }
 }
 
 bool CheckpointWriter::has_partial(const WorkerJob& job, const Subtree& subtree) const {

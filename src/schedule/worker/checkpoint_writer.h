@@ -20,6 +20,10 @@ class CheckpointWriter {
 
   /// Returns the job's archived partials, which then stay until discard_partial().
   [[nodiscard]] const std::set<Subtree>& open_job(const WorkerJob& job);
+  /// Returns the roots that earlier jobs have left for this one. Follows open_job().
+  [[nodiscard]] std::vector<Subtree> open_cached_roots(const WorkerJob& job);
+  /// Leaves `partial` for later jobs, if it replaces several tasks and is tiny beside their input.
+  void cache_root(const WorkerJob& job, const Subtree& root, const SharedBlock& partial);
   [[nodiscard]] bool has_partial(const WorkerJob& job, const Subtree& subtree) const;
   void discard_partial(const WorkerJob& job, const Subtree& subtree);
 

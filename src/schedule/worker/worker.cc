@@ -30,7 +30,7 @@ bool is_valid_command(const JobDescription& job, const wire::Command& command) {
 std::shared_ptr<const JobIdentity> make_job_identity(const wire::OpenSession& request) {
   return std::make_shared<const JobIdentity>(
       JobIdentity{request.job_id(), request.user(), request.is_small(), request.specification(),
-                  request.group_id()});
+                  request.group_id(), request.reuse_id()});
 }
 
 bool has_current_description(const WorkerJob& job) {
@@ -362,6 +362,11 @@ void Worker::report_partials(WorkerJob& job) {
   for (const auto& [subtree, partial] : partials) {
     encode_subtree(subtree, *job.add_event().mutable_saved_partial());
   }
+  if (!has_stalled_disk_) {
+    for (const Subtree& root : checkpoint_writer_.open_cached_roots(job)) {
+      encode_subtree(root, *job.add_event().mutable_cached_root());
+    }
+  }
 }
 
 void Worker::abort_session(WorkerJob& job) {
@@ -376,6 +381,7 @@ void Worker::close_segment(WorkerJob& job, std::int64_t segment_id) {
   if (const auto entry = job.segments.find(segment_id); entry != job.segments.end()) {
     const Subtree root{segment_id, 0, entry->second.tree.get_task_count()};
     if (SharedBlock partial = Combiner::find_partial(job, root)) {
+      checkpoint_writer_.cache_root(job, root, partial);
       checkpoints_.save_closed_root(job, root, std::move(partial), entry->second.slot_bytes);
     }
   }
