@@ -15,6 +15,7 @@ from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster,
 from harness.python_package import install_python_client
 from harness.reference import assert_matches_reference, compute_reference
 from harness.source_files import write_source_file
+from harness.testing.detached_jobs import write_query
 from harness.testing.manual import BLOCKS, Shell, assert_is_plot, open_client_shell
 from harness.testing.marks import requires_cluster_simulation
 
@@ -84,11 +85,34 @@ def query_reference(source_paths):
     return compute_reference([source_paths["sst"]], QUERY)
 
 
+def make_bathymetry():
+    """Each cell of the other datasets is divided into two cells of the same area."""
+    lon = np.arange(LON[0] - 2.5, LON[-1] + 5, 5)
+    elevation = np.random.default_rng(2).uniform(-600, 100, (LAT.size, lon.size))
+    axes = {
+        "lat": ("lat", LAT, {"units": "degrees_north"}),
+        "lon": ("lon", lon, {"units": "degrees_east"}),
+    }
+    return xr.Dataset({"elevation": (("lat", "lon"), elevation, {"units": "m"})}, axes)
+
+
+def list_recipe_queries(heading):
+    return [
+        json.loads(block.text)
+        for block in QUERY_BLOCKS
+        if (block.page, block.heading) == ("recipes", heading)
+    ]
+
+
 @pytest.fixture(scope="module")
 def example_cluster(source_paths):
     with start_cluster(2, 1, arguments=["--tls"]) as cluster:
         for name, path in source_paths.items():
             cluster.run("ingest", name, path)
+        make_bathymetry().to_netcdf(cluster.directory / "bathymetry.nc")
+        cluster.run("ingest", "bathymetry", cluster.directory / "bathymetry.nc")
+        normal = list_recipe_queries("Anomalies from a saved climatology")[0]
+        cluster.run("query", write_query(cluster, normal), "--save-as", "sst_normal")
         yield cluster
 
 
@@ -112,10 +136,7 @@ def test_example_query_returns_values(example_cluster, block):
 
 
 def run_recipe(cluster, heading):
-    [block] = [
-        block for block in QUERY_BLOCKS if (block.page, block.heading) == ("recipes", heading)
-    ]
-    return cluster.query(json.loads(block.text))
+    return cluster.query(list_recipe_queries(heading)[-1])
 
 
 def test_recipe_subtracts_the_bias(example_cluster, source):
@@ -136,6 +157,44 @@ def test_recipe_averages_the_logarithm_of_positive_values(example_cluster, sourc
 
     np.testing.assert_allclose(result, np.exp(np.log(values.where(values > 0)).mean("time")), 1e-6)
     assert result.units == "mg m-3"
+
+
+def compute_area_mean(values):
+    return values.weighted(np.cos(np.radians(values.lat))).mean(["lat", "lon"])
+
+
+def test_recipe_averages_over_the_shelf(example_cluster, source):
+    elevation = make_bathymetry().elevation.coarsen(lon=2).mean()
+    assert 0 < (elevation > -200).mean() < 1
+
+    result = run_recipe(example_cluster, "Mean over the continental shelf").sst_mean
+
+    shelf = source.sst.sel(time="2020").astype(float).where(elevation > -200)
+    np.testing.assert_allclose(result, compute_area_mean(shelf), 1e-7)
+
+
+def test_recipe_subtracts_a_saved_climatology(example_cluster, source):
+    sst = source.sst.astype(float)
+    normal = sst.sel(time=slice("1991", "2020")).groupby("time.month").mean().astype("f4")
+
+    result = run_recipe(example_cluster, "Anomalies from a saved climatology").anomaly_mean
+
+    anomalies = sst.sel(time="2024").groupby("time.month") - normal
+    np.testing.assert_allclose(result, anomalies.resample(time="MS").mean(), 1e-6)
+
+
+def test_recipe_regresses_on_an_index_at_lags(example_cluster, source, source_paths):
+    period = {"time": slice("2011", "2020")}
+    region = source.sst.astype(float).sel(period).sel(lat=slice(-5, 5), lon=slice(190, 240))
+    index = compute_area_mean(region.groupby("time.month") - region.groupby("time.month").mean())
+    sea_level = xr.load_dataset(source_paths["sea_level"]).sla.astype(float).sel(period).values
+
+    result = run_recipe(example_cluster, "Lagged regression on an index").sla_slope
+
+    for lag in (0, 30, 90):
+        later = sea_level[lag:].reshape(index.size - lag, -1)
+        slopes = np.polyfit(index.values[: index.size - lag], later, 1)[0]
+        np.testing.assert_allclose(result.sel(lag=lag).values.ravel(), slopes, 1e-6)
 
 
 def test_nodes_export_the_metrics_of_every_alert(shell, example_cluster):
