@@ -174,7 +174,7 @@ Command make_try_command(const Parameter& library) {
                       .is_required = true,
                       .is_repeated = true},
                      {.name = "-o,--output",
-                      .help = "A path that ends in .nc, .zarr, .csv or .png",
+                      .help = "A path that ends in .nc, .zarr, .csv, .png or .tif",
                       .value_name = "OUTPUT",
                       .is_required = true},
                      make_segment_shape_option()},
