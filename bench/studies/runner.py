@@ -16,22 +16,24 @@ from dask.distributed import Client
 
 import nearcut
 from bench.common import CORE_COUNT, log_progress, time_runs
-from bench.studies import analysis, matchups
+from bench.studies import analysis, heat_stress, inputs, matchups
 from bench.studies.study import Comparison, Study, StudyData
 from harness.cluster import Cluster, JsonObject
 from harness.reference import assert_values_match
 
 STUDIES: dict[str, Study] = {
     **analysis.STUDIES,
+    **heat_stress.STUDIES,
+    **inputs.STUDIES,
     **matchups.STUDIES,
 }
 
 
 @contextlib.contextmanager
 def start_dask_processes() -> Iterator[Client]:
-    # Client sets MALLOC_TRIM_THRESHOLD_ in this process.
+    # Client sets MALLOC_TRIM_THRESHOLD_ in this process. NumPy warns about every cell on land.
     with (
-        mock.patch.dict(os.environ),
+        mock.patch.dict(os.environ, PYTHONWARNINGS="ignore::RuntimeWarning"),
         Client(
             n_workers=CORE_COUNT,
             threads_per_worker=1,

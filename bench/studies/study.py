@@ -72,6 +72,18 @@ class StudyData:
                 self.cluster.run("ingest", name, path, "--yes")
         return xr.open_zarr(self._peer_paths[name, divided_axis], consolidated=False)
 
+    def save_dataset(self, name: str, query: nearcut.Query, divided_axis: str) -> xr.Dataset:
+        """Keeps the result of `query` in the cluster as `name`, and returns the peer's copy."""
+        if (name, divided_axis) not in self._peer_paths:
+            log_progress(f"Saving {name}")
+            query.save_dataset(name)
+            path = self._peer_paths[name, divided_axis] = (
+                self._directory / f"{name}-{divided_axis}.zarr"
+            )
+            result = self.client.dataset(name).select().to_xarray(progress=False)
+            write_peer_store(result.drop_encoding(), path, divided_axis)
+        return xr.open_zarr(self._peer_paths[name, divided_axis], consolidated=False)
+
     def load_sst(self, divided_axis: str = "time") -> xr.Dataset:
         """Loads `daily_sst`: ten years from 2011 of the packed `sst`, 1.9 GB at `scale` 10."""
 
