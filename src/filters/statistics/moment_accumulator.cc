@@ -182,27 +182,63 @@ HWY_INLINE void update_moments(const MomentAccumulator& state, std::size_t index
 }
 
 /// The sets of arrays, besides the counts, that have a loop without tests for the others.
-enum class ArraySet : std::uint8_t { sums, deviations, any };
+enum class ArraySet : std::uint8_t { sums, weighted_sums, deviations, lines, any };
 
 ArraySet find_array_set(const MomentAccumulator& state, const SampleProperties& properties) {
-  if (!state.minima.empty() || !state.maxima.empty() || !state.weights.empty() ||
-      !state.covariate_means.empty() || state.sums.empty() == state.running_means.empty()) {
+  if (!state.minima.empty() || !state.maxima.empty() ||
+      state.sums.empty() == state.running_means.empty()) {
     return ArraySet::any;
   }
-  const bool has_unit_weights = properties.weight == 1 && properties.weights_along_row == nullptr;
-  return !state.sums.empty() ? ArraySet::sums
-         : has_unit_weights  ? ArraySet::deviations
-                             : ArraySet::any;
+  if (!state.sums.empty()) {
+    return state.weights.empty() ? ArraySet::sums : ArraySet::weighted_sums;
+  }
+  if (!state.weights.empty() || properties.weight != 1 || properties.weights_along_row != nullptr) {
+    return ArraySet::any;
+  }
+  return state.covariate_means.empty() ? ArraySet::deviations : ArraySet::lines;
 }
 
-/// Adds one vector of samples of weight 1 to the running means and squared deviations.
-HWY_INLINE void update_unweighted_deviations(const MomentAccumulator& state, std::size_t index,
-                                             DoubleMask is_valid, DoubleVector values) {
-  const MomentAccumulator cells{
-      .counts = state.counts.subspan(index, kDoubleLaneCount),
-      .running_means = state.running_means.subspan(index, kDoubleLaneCount),
-      .squared_deviations = state.squared_deviations.subspan(index, kDoubleLaneCount)};
-  update_deviations(cells, 0, is_valid, hn::Set(kDoubles, 1), values, hn::Zero(kDoubles));
+/// Returns the arrays `kArrays` of one vector of cells. The compiler then knows which are empty.
+template <auto... kArrays>
+HWY_INLINE MomentAccumulator select_vector(const MomentAccumulator& state, std::size_t index) {
+  MomentAccumulator cells{.counts = state.counts.subspan(index, kDoubleLaneCount)};
+  ((cells.*kArrays = (state.*kArrays).subspan(index, kDoubleLaneCount)), ...);
+  return cells;
+}
+
+template <ArraySet kArrays>
+HWY_INLINE void update_array_set(const MomentAccumulator& state, std::size_t index,
+                                 DoubleMask is_valid, DoubleVector values,
+                                 const SampleProperties& properties, std::int64_t x,
+                                 std::int64_t cell) {
+  using M = MomentAccumulator;
+  const SampleProperties unweighted{.covariate = properties.covariate,
+                                    .covariates = properties.covariates};
+  const auto update_vector = [&](const MomentAccumulator& cells) HWY_ATTR
+      __attribute__((always_inline)) {
+        update_moments(cells, 0, is_valid, values,
+                       kArrays == ArraySet::weighted_sums ? properties : unweighted, x, cell);
+      };
+  if constexpr (kArrays == ArraySet::sums) {
+    update_vector(select_vector<&M::sums>(state, index));
+  } else if constexpr (kArrays == ArraySet::weighted_sums) {
+    update_vector(select_vector<&M::sums, &M::weights>(state, index));
+  } else if constexpr (kArrays == ArraySet::deviations) {
+    update_vector(select_vector<&M::running_means, &M::squared_deviations>(state, index));
+  } else if constexpr (kArrays == ArraySet::lines) {
+    MomentAccumulator cells =
+        select_vector<&M::running_means, &M::covariate_means, &M::squared_covariate_deviations,
+                      &M::deviation_products>(state, index);
+    if (!state.squared_deviations.empty()) {
+      cells.squared_deviations = state.squared_deviations.subspan(index, kDoubleLaneCount);
+    }
+    if (!state.squared_residuals.empty()) {
+      cells.squared_residuals = state.squared_residuals.subspan(index, kDoubleLaneCount);
+    }
+    update_vector(cells);
+  } else {
+    update_moments(state, index, is_valid, values, properties, x, cell);
+  }
 }
 
 template <typename T, ArraySet kArrays>
@@ -221,15 +257,7 @@ void accumulate_typed_moments(const MomentAccumulator state, IndexRange rows, co
       const DoubleVector values =
           apply_packing(load_as_doubles(static_cast<const T*>(column.values) + first_cell + x),
                         column.scale, column.offset);
-      if constexpr (kArrays == ArraySet::sums) {
-        const DoubleVector ones = hn::Set(kDoubles, 1);
-        update_sums({.counts = state.counts, .sums = state.sums}, index, is_valid,
-                    {ones, values, ones});
-      } else if constexpr (kArrays == ArraySet::deviations) {
-        update_unweighted_deviations(state, index, is_valid, values);
-      } else {
-        update_moments(state, index, is_valid, values, properties, x, first_cell + x);
-      }
+      update_array_set<kArrays>(state, index, is_valid, values, properties, x, first_cell + x);
     }
     const std::size_t index = first_index + 8 * group;
     if (state.sums.empty()) {
@@ -298,7 +326,9 @@ void accumulate_moments(const MomentAccumulator& state, IndexRange rows, const C
                         const SampleProperties& properties) {
   visit_data_type(column.type, [&]<typename T>(T) {
     constexpr std::array kKernels = {accumulate_typed_moments<T, ArraySet::sums>,
+                                     accumulate_typed_moments<T, ArraySet::weighted_sums>,
                                      accumulate_typed_moments<T, ArraySet::deviations>,
+                                     accumulate_typed_moments<T, ArraySet::lines>,
                                      accumulate_typed_moments<T, ArraySet::any>};
     kKernels[static_cast<std::size_t>(find_array_set(state, properties))](state, rows, column,
                                                                           properties);

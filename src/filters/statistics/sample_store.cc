@@ -31,11 +31,15 @@ void SampleStore::store_rows(std::int64_t sample_index, IndexRange rows, const C
 
 std::uint64_t SampleStore::load_block(IndexRange samples, std::int64_t row, std::int64_t first_x,
                                       double* series, std::int64_t series_stride) const {
+  return transpose_samples(get_block(samples, row, first_x), series, series_stride);
+}
+
+SampleBlock SampleStore::get_block(IndexRange samples, std::int64_t row,
+                                   std::int64_t first_x) const {
   const std::int64_t first_cell = samples.begin * sample_stride_ + row * row_stride_ + first_x;
-  return transpose_samples(
-      {type_, &values_[first_cell * get_element_bytes(type_)], &validity_[first_cell / kBlockWidth],
-       sample_stride_, packings_.subspan(samples.begin, samples.size())},
-      series, series_stride);
+  return {type_, values_.data() + first_cell * get_element_bytes(type_),
+          validity_.data() + first_cell / kBlockWidth, sample_stride_,
+          packings_.subspan(samples.begin, samples.size())};
 }
 
 }  // namespace nearcut

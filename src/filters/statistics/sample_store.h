@@ -40,6 +40,9 @@ class SampleStore {
   std::uint64_t load_block(IndexRange samples, std::int64_t row, std::int64_t first_x,
                            double* series, std::int64_t series_stride) const;
 
+  [[nodiscard]] SampleBlock get_block(IndexRange samples, std::int64_t row,
+                                      std::int64_t first_x) const;
+
  private:
   /// Is odd, so that the series of a block do not compete for the same cache sets.
   [[nodiscard]] std::int64_t get_series_stride() const { return sample_count_ | 1; }

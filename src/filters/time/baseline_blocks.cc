@@ -27,6 +27,10 @@ BaselineBlocks::BaselineBlocks(std::span<const std::int32_t> phases, std::int64_
   if (days_per_block_ + 2 * radius_ >= day_count) {
     days_per_block_ = day_count;
   }
+  for (std::int64_t day = 0; day < day_count; ++day) {
+    max_window_sample_count_ =
+        std::max(max_window_sample_count_, get_window_samples(0, {day, day + 1}).size());
+  }
   for (std::int64_t block_index = 0; block_index * days_per_block_ < day_count; ++block_index) {
     const IndexRange days = get_block_days(block_index);
     max_sample_count_ = std::max(max_sample_count_, get_window_samples(block_index, days).size());
@@ -55,6 +59,15 @@ IndexRange BaselineBlocks::get_window_samples(std::int64_t block_index, IndexRan
   return shift_range(
       {0, std::min(get_first_rank(days.end + radius_) - first_rank, baseline_.size())},
       first_rank - get_first_rank(block_index * days_per_block_ - radius_));
+}
+
+std::vector<std::int64_t> BaselineBlocks::list_day_offsets(std::int64_t block_index) const {
+  const IndexRange days = get_block_days(block_index);
+  std::vector<std::int64_t> offsets;
+  for (std::int64_t day = days.begin - radius_; day <= days.end + radius_; ++day) {
+    offsets.push_back(get_first_rank(day) - get_first_rank(days.begin - radius_));
+  }
+  return offsets;
 }
 
 std::int64_t BaselineBlocks::get_first_rank(std::int64_t day) const {

@@ -28,6 +28,9 @@ class BaselineBlocks {
   /// The ranges are in the order of their blocks.
   [[nodiscard]] std::span<const StepRange> get_step_ranges() const { return step_ranges_; }
   [[nodiscard]] std::int64_t get_max_sample_count() const { return max_sample_count_; }
+  [[nodiscard]] std::int64_t get_max_window_sample_count() const {
+    return max_window_sample_count_;
+  }
 
   /// Returns the calendar days whose percentiles the block determines.
   [[nodiscard]] IndexRange get_block_days(std::int64_t block_index) const;
@@ -36,6 +39,9 @@ class BaselineBlocks {
   /// Returns the samples in the windows of `days`. Only in a block of the whole year can the range
   /// pass the last sample, after which it continues with the first.
   [[nodiscard]] IndexRange get_window_samples(std::int64_t block_index, IndexRange days) const;
+  /// Returns the first sample of each day in the windows of a block, and the end of the last one.
+  /// They pass the last sample like the ranges of get_window_samples().
+  [[nodiscard]] std::vector<std::int64_t> list_day_offsets(std::int64_t block_index) const;
 
  private:
   /// Counts on through earlier and later years.
@@ -47,6 +53,7 @@ class BaselineBlocks {
   std::int64_t radius_ = 0;
   std::int64_t days_per_block_ = 0;
   std::int64_t max_sample_count_ = 0;
+  std::int64_t max_window_sample_count_ = 0;
   std::vector<StepRange> step_ranges_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "filters/statistics/sample_store.h"
 #include "filters/time/baseline_blocks.h"
+#include "filters/time/window_statistics.h"
 
 namespace nearcut {
 
@@ -46,17 +47,17 @@ class HeatwaveThresholds {
 
  private:
   [[nodiscard]] std::int64_t get_day_count() const { return settings_.blocks.get_day_count(); }
-  void compute_block_percentiles(std::int64_t block_index);
-  std::span<const double> collect_window_values(std::span<const double> series, IndexRange samples);
-  void smooth_field(std::size_t field_index, std::int64_t row, std::int64_t x);
+  [[nodiscard]] WindowSettings get_window_settings() const;
+  [[nodiscard]] DayRows get_day_rows(std::size_t field_index, std::int64_t first_day,
+                                     std::int64_t row, std::int64_t first_x) const;
+  void compute_block_fields(std::int64_t block_index);
 
   const ThresholdSettings& settings_;
   std::int64_t row_count_ = 0;
   std::int64_t width_ = 0;
   SampleStore samples_;
   std::span<double> thresholds_;
-  std::span<double> window_values_;
-  std::span<double> selection_scratch_;
+  std::span<double> window_scratch_;
 };
 
 }  // namespace nearcut
