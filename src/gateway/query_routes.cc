@@ -1,6 +1,5 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "executor/capacity.h"
 #include "executor/node_scheduler.h"
@@ -13,6 +12,7 @@
 #include "plan/query.h"
 #include "plan/reuse/work_reuse.h"
 #include "result/stream_encoder.h"
+#include "service/path_parameters.h"
 
 namespace nearcut {
 namespace {
@@ -96,22 +96,10 @@ class StreamSink final : public ResultSink {
   ResultStreamEncoder encoder_{std::bind_front(&StreamSink::write_bytes, this)};
 };
 
-Status check_url_parameters(std::string_view query_string) {
-  for (const auto part : std::views::split(query_string, '&')) {
-    const std::string_view parameter(part.begin(), part.end());
-    const std::string name = decode_url_component(parameter.substr(0, parameter.find('=')));
-    if (!parameter.empty() && name != "format") {
-      return make_error(ErrorCode::invalid_argument,
-                        "unknown URL parameter {:?}; valid parameters: format", name.substr(0, 80));
-    }
-  }
-  return {};
-}
-
 /// `body` is set if it has been read.
 Result<QueryRequest> read_query_request(HttpExchange& exchange,
                                         const std::optional<std::string>& body = std::nullopt) {
-  NEARCUT_RETURN_IF_ERROR(check_url_parameters(exchange.get_query_string()));
+  NEARCUT_RETURN_IF_ERROR(check_parameter_names(exchange, {"format"}));
   return body ? parse_query_request(*body)
               : exchange.read_json(kMaxRequestBytes).and_then(convert_query_request);
 }

@@ -4,6 +4,7 @@
 #include "gateway/job_service.h"
 #include "gateway/opendap/opendap_service.h"
 #include "gateway/routes.h"
+#include "gateway/tiles/tile_service.h"
 #include "gateway/web/static_files.h"
 #include "gateway/zarr/zarr_service.h"
 #include "node/node_data_service.h"
@@ -25,6 +26,7 @@ Status create_services(NodeContext& context, ServiceList& services) {
   if (gateway != nullptr) {
     services.push_back(create_opendap_service(*gateway, data));
     services.push_back(create_zarr_service(*gateway, data));
+    services.push_back(create_tile_service(*gateway, data));
     services.push_back(create_job_service(*gateway, data));
     add_static_file_routes(context.http_server);
   }

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <cstdint>
+#include <ranges>
 #include <string_view>
 
 #include "base/text.h"
@@ -19,6 +22,32 @@ namespace nearcut {
                       text);
   }
   return value;
+}
+
+[[nodiscard]] inline Result<double> parse_number_parameter(std::string_view name,
+                                                           std::string_view text) {
+  text = trim_whitespace(text);
+  double value = NAN;
+  const char* const end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, value).ptr != end || !std::isfinite(value)) {
+    return make_error(ErrorCode::invalid_argument, "{}='{}' is not a number", name, text);
+  }
+  return value;
+}
+
+/// Returns ErrorCode::invalid_argument if the URL has another query parameter.
+[[nodiscard]] inline Status check_parameter_names(const HttpExchange& exchange,
+                                                  const std::vector<std::string>& valid_names) {
+  for (const auto part : std::views::split(exchange.get_query_string(), '&')) {
+    const std::string_view parameter(part.begin(), part.end());
+    const std::string name = decode_url_component(parameter.substr(0, parameter.find('=')));
+    if (!parameter.empty() && std::ranges::count(valid_names, name) == 0) {
+      return make_error(ErrorCode::invalid_argument,
+                        "unknown URL parameter {:?}; valid parameters: {}", name.substr(0, 80),
+                        join_names(valid_names));
+    }
+  }
+  return {};
 }
 
 [[nodiscard]] inline Result<std::int64_t> get_path_index(const HttpExchange& exchange,

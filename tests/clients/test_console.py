@@ -8,7 +8,7 @@ import cftime
 import numpy as np
 import pytest
 import xarray as xr
-from selenium.webdriver import ActionChains
+from selenium.webdriver import ActionChains, Keys
 
 import nearcut
 from harness.browser import start_browser
@@ -18,7 +18,7 @@ from harness.gateway import add_user, list_gateway_clients
 from harness.source_files import write_source_file
 from harness.testing.constant_fields import ingest_fields
 
-PREVIEW = "[aria-label=Preview]"
+MAP = "[aria-label=Map]"
 RESULT = "[aria-label=Result]"
 ESTIMATE = "[aria-label='Estimated cost']"
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -57,11 +57,30 @@ def run_query(browser):
 
 def read_pointer_values(browser, x_offset, y_offset):
     """Returns the caption for an offset in pixels from the centre of the result's plot."""
-    frame = browser.find_element(f"{RESULT} .frame")
+    frame = browser.find_element(f"{RESULT} :is(.frame, .map:has(.data canvas))")
     browser.driver.execute_script("arguments[0].scrollIntoView({block: 'center'})", frame)
     ActionChains(browser.driver, 0).move_to_element_with_offset(frame, x_offset, y_offset).perform()
     caption = browser.get_texts(f"{RESULT} figcaption")[0]
     return dict(item.split(" ", 1) for item in caption.split(" · "))
+
+
+def wait_for_map(browser):
+    return browser.find_element(f"{MAP} figure[aria-busy=false] .map")
+
+
+def read_center_pixel(browser, card):
+    """Returns the color of the data at the centre of a map."""
+    script = """const box = arguments[0].getBoundingClientRect();
+        const [x, y] = [box.x + box.width / 2, box.y + box.height / 2];
+        for (const canvas of arguments[0].querySelectorAll(".data canvas.leaflet-tile-loaded")) {
+          const tile = canvas.getBoundingClientRect();
+          if (tile.left <= x && x < tile.right && tile.top <= y && y < tile.bottom) {
+            const position = [x - tile.x, y - tile.y].map((offset) => offset * 256 / tile.width);
+            return [...canvas.getContext("2d").getImageData(...position, 1, 1).data];
+          }
+        }"""
+    surface = browser.find_element(f"{card} .map")
+    return wait_until(lambda: browser.driver.execute_script(script, surface), "a tile is drawn")
 
 
 def run_python_text(browser, cluster, monkeypatch):
@@ -92,9 +111,10 @@ def test_main_job_from_a_dragged_box_equals_its_python_and_shell_text(
     browser, cluster, gateway, tiled_dataset, tmp_path, monkeypatch
 ):
     browser.open_page(gateway, f"datasets/{tiled_dataset}")
-    frame = browser.find_element(f"{PREVIEW} .frame")
-    offsets = frame.rect["width"] // 4, -frame.rect["height"] // 4
-    ActionChains(browser.driver).drag_and_drop_by_offset(frame, *offsets).perform()
+    surface = wait_for_map(browser)
+    browser.find_element(f"{MAP} .map-buttons button").click()
+    # The world has 1,024 pixels.
+    ActionChains(browser.driver).drag_and_drop_by_offset(surface, 256, -144).perform()
     names = ("South", "North", "West", "East")
     bounds = [float(browser.find_element(f"[name={name}]").get_property("value")) for name in names]
     assert bounds == pytest.approx([0, 45, 0, 90], abs=1.5)
@@ -110,7 +130,7 @@ def test_main_job_from_a_dragged_box_equals_its_python_and_shell_text(
     expected = run_python_text(browser, cluster, monkeypatch)
     filters = json.loads(expected.attrs["nearcut_query"])["filters"]
     assert [item["name"] for item in filters] == ["mask", "regrid", "reduce_time"]
-    for offsets in [(-300, -130), (-100, 90), (0, 0), (200, 20), (310, 140)]:
+    for offsets in [(-220, -110), (-100, 90), (0, 0), (200, 20), (230, 120)]:
         shown = read_pointer_values(browser, *offsets)
         value = expected.sst_mean.sel(lat=float(shown["lat"]), lon=float(shown["lon"]))
         np.testing.assert_allclose(float(shown["sst_mean"].replace("missing", "nan")), value, 1e-5)
@@ -134,7 +154,7 @@ def test_one_cell_gives_a_series_and_several_steps_give_a_slider(
     browser.find_element(f"{RESULT} [type=range]").click()
     time = browser.get_texts(f"{RESULT} .field span")[0].removeprefix("time ")
     assert time.startswith("2020-01-2")
-    for x_offset in (-350, -100, 330):
+    for x_offset in (-350, -200, -400):
         shown = read_pointer_values(browser, x_offset, 30)
         series = expected.sel(lat=float(shown["lat"]), lon=float(shown["lon"]))
         assert float(shown["sst"]) == pytest.approx(series.sel(time=time).item(), rel=1e-5)
@@ -164,7 +184,7 @@ def test_query_survives_a_reload_and_its_result_is_saved(
     browser.driver.refresh()
     run_query(browser)
     browser.wait_for_text("Save as NetCDF", RESULT)
-    browser.find_elements(f"{RESULT} button")[0].click()
+    browser.find_elements(f"{RESULT} .row button")[0].click()
 
     assert browser.get_texts("pre")[0] == expected_code
     path = tmp_path / f"{tiled_dataset}.nc"
@@ -249,7 +269,7 @@ def test_names_and_attributes_stay_text(browser, cluster, gateway, dataset_name,
 
     browser.open_page(gateway, f"datasets/{dataset_name}")
     browser.wait_for_text(MARKUP, "td")
-    browser.wait_for_text(MARKUP, f"{PREVIEW} svg text")
+    browser.wait_for_text(MARKUP, f"{MAP} .legend")
     browser.open_page(gateway, f"jobs/{MARKUP}")
     browser.wait_for_text(MARKUP, "[role=alert]")
 
@@ -398,11 +418,7 @@ def test_map_has_no_values_in_gap(browser, gateway, regional_dataset, west, east
     browser.open_page(gateway, f"datasets/{regional_dataset}")
     fill_fields(browser, West=west, East=east)
     run_query(browser)
-    script = """const canvas = arguments[0];
-        const [x, y] = [canvas.width / 2, canvas.height / 2];
-        return canvas.getContext("2d").getImageData(x, y, 1, 1).data[3];"""
-    canvas = browser.find_elements(f"{RESULT} canvas")[0]
-    assert browser.driver.execute_script(script, canvas) == expected_alpha
+    assert read_center_pixel(browser, RESULT)[3] == expected_alpha
 
 
 def test_detached_job_is_listed_and_its_result_is_shown_and_saved(
@@ -422,7 +438,7 @@ def test_detached_job_is_listed_and_its_result_is_shown_and_saved(
     shown = read_pointer_values(browser, 200, 20)
     value = expected.sst_mean.sel(lat=float(shown["lat"]), lon=float(shown["lon"]))
     np.testing.assert_allclose(float(shown["sst_mean"].replace("missing", "nan")), value, 1e-5)
-    browser.find_elements(f"{RESULT} button")[0].click()
+    browser.find_elements(f"{RESULT} .row button")[0].click()
     path = tmp_path / f"job.{job.job_id}.nc"
     wait_until(lambda: path.exists() and path.stat().st_size > 0, "the file is saved")
     xr.testing.assert_equal(xr.load_dataset(path), expected)
@@ -442,3 +458,57 @@ def test_saved_climatology_is_selected_by_month(
     run_query(browser)
 
     browser.find_element(f"{RESULT} .series" if chain else f"{RESULT} [type=range]")
+
+
+def test_link_restores_the_query_and_the_map_without_the_token(
+    browser, cluster, gateway, tiled_dataset
+):
+    browser.open_page(gateway, f"datasets/{tiled_dataset}?view=-21,-121,4")
+    fill_fields(browser, From="2020-01-05", South=-30)
+    add_filter(browser, "regrid", resolution=4, method="nearest")
+    fill_fields(browser, Mask="quality_level >= 0", Minimum=280, Maximum="310" + Keys.ENTER)
+    wait_until(lambda: "range=280,310" in browser.driver.current_url, "the link has the limits")
+    wait_for_map(browser).click()
+    browser.find_element(f"{MAP} .series")
+    link, code = browser.driver.current_url, browser.get_texts("pre")[0]
+    browser.save_screenshot("dataset_map")
+
+    assert gateway.token not in link
+    browser.open_page(add_user(cluster, "link-reader")[1], link.partition("#/")[2])
+
+    wait_for_map(browser)
+    assert browser.get_texts("pre")[0] == code and "regrid" in code
+    assert browser.get_texts(f"{MAP} output") == ["2020-01-05"]
+    box = {"time": "2020-01-05", "lat": -21, "lon": -121}
+    value = cluster.query({"dataset": tiled_dataset, "box": box}).sst.item()
+    legend = gateway.request_json(
+        "GET", f"/tiles/{tiled_dataset}/sst/latest/legend.json?range=280,310"
+    )
+    expected_color = bytes.fromhex(legend["colors"][round(value - 280)][1:])
+    assert read_center_pixel(browser, MAP) == pytest.approx([*expected_color, 255], abs=12)
+    browser.find_element(f"{MAP} .series")
+
+
+def test_skewed_values_start_on_a_logarithmic_scale_and_errors_are_shown(cluster, gateway):
+    lon = np.arange(100.0)
+    name = ingest_fields(cluster, {"chlor_a": (10 ** (lon / 25 - 2), {})}, lat=[0, 1], lon=lon)
+    with start_browser() as browser:
+        browser.open_page(gateway, f"datasets/{name}")
+        wait_for_map(browser)
+        assert browser.find_element("[name=Scale]").get_property("value") == "log"
+        assert {"0.1", "1", "10"} <= set(browser.get_texts(".color-bar span"))
+
+        fill_fields(browser, Mask="quality > 3" + Keys.ENTER)
+        browser.wait_for_text("unknown variable 'quality'", MAP)
+
+
+def test_search_narrows_the_list(browser, gateway, tiled_dataset, regional_dataset):
+    browser.open_page(gateway, "datasets")
+    browser.wait_for_text(regional_dataset, "table")
+
+    fill_fields(browser, North=-10)
+
+    wait_until(lambda: regional_dataset not in browser.get_texts("td a"), "the list is narrowed")
+    assert tiled_dataset in browser.get_texts("td a")
+    fill_fields(browser, Words="no-such-word")
+    browser.wait_for_text("No match.")

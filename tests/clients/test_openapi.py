@@ -146,6 +146,10 @@ def call_dataset_operations(call_operation):
     for key in (".zmetadata", "sst/0.0.0"):
         call_operation("readZarrKey", dataset="sst@1", key=key)
     call_operation("readZarrKey", dataset="sst@2", key="sst/0.0.0", is_failure=True)
+    call_operation("getMapAxes", dataset="sst")
+    selection = {"dataset": "sst@1", "variable": "sst", "time": "latest", "scale": "log"}
+    call_operation("getLegend", **selection)
+    call_operation("getTile", **selection, z=0, x=0, file="0.png", range="270,300")
     call_operation("restrictDataset", {"allowed_users": ["ada"]}, dataset="sst")
     for role in ("Ingest", "Register", "Admin", "Any"):
         assert call_operation(f"get{role}WriteToken")

@@ -66,7 +66,21 @@ CoordinateRange find_coordinate_range(const Grid& grid, std::string_view name) {
   return range;
 }
 
-GeographicExtent find_extent(const Dataset& dataset) {
+/// A day that the Gregorian month lacks continues into the next month.
+double convert_to_gregorian(Calendar calendar, double time_value) {
+  const DateTime date = to_date_time(calendar, time_value);
+  return to_time_value(Calendar::proleptic_gregorian, {date.year, date.month}) +
+         (date.day - 1) * kSecondsPerDay + date.second_of_day;
+}
+
+}  // namespace
+
+std::size_t DatasetOverview::estimate_bytes() const {
+  constexpr std::size_t kFixedBytes = 512;
+  return kFixedBytes + title.size() + searched_text.size();
+}
+
+GeographicExtent find_dataset_extent(const Dataset& dataset) {
   if (is_swath(dataset)) {
     std::vector<GeographicExtent> page_extents;
     for (const auto& page : dataset.granule_pages) {
@@ -90,25 +104,11 @@ GeographicExtent find_extent(const Dataset& dataset) {
   return {lat.min, lat.max, lon.min, std::min(lon.max, lon.min + kFullCircle)};
 }
 
-/// A day that the Gregorian month lacks continues into the next month.
-double convert_to_gregorian(Calendar calendar, double time_value) {
-  const DateTime date = to_date_time(calendar, time_value);
-  return to_time_value(Calendar::proleptic_gregorian, {date.year, date.month}) +
-         (date.day - 1) * kSecondsPerDay + date.second_of_day;
-}
-
-}  // namespace
-
-std::size_t DatasetOverview::estimate_bytes() const {
-  constexpr std::size_t kFixedBytes = 512;
-  return kFixedBytes + title.size() + searched_text.size();
-}
-
 DatasetOverview create_overview(const Dataset& dataset) {
   DatasetOverview overview{
       .title = get_attribute<std::string>(dataset.attributes, "title").substr(0, kMaxTitleBytes),
       .searched_text = collect_searched_text(dataset),
-      .extent = find_extent(dataset)};
+      .extent = find_dataset_extent(dataset)};
   const Grid& grid = dataset.grid;
   const CoordinateRange time =
       is_swath(dataset) ? CoordinateRange{find_swath_time(dataset), find_swath_time(dataset)}

@@ -35,6 +35,9 @@ struct SearchCriteria {
   std::optional<GeographicExtent> extent;
 };
 
+/// Returns an empty extent for a dataset without positions.
+[[nodiscard]] GeographicExtent find_dataset_extent(const Dataset& dataset);
+
 [[nodiscard]] DatasetOverview create_overview(const Dataset& dataset);
 
 [[nodiscard]] bool matches_criteria(const DatasetOverview& overview,

@@ -23,7 +23,7 @@ paths:
         Accept-Encoding lists zstd or gzip.
       x-role: read
       parameters:
-        - {name: format, in: query, schema: {enum: [netcdf, nc, csv, png]}}
+        - {name: format, in: query, schema: {enum: [netcdf, nc, csv, png, geotiff, tif]}}
         - name: Nearcut-Result-Compression
           in: header
           description: The codecs of compressed buffers that the client of a result stream decodes
@@ -39,6 +39,7 @@ paths:
             application/x-netcdf: {}
             text/csv: {}
             image/png: {}
+            image/tiff: {}
         default: &error {$ref: "#/components/responses/Error"}
   /v1/explain:
     post:
@@ -977,6 +978,74 @@ paths:
         default:
           description: An error. The code `not_found` has status 410, except for a key of no Zarr v2 group.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  /tiles/{dataset}/{variable}/{time}/{z}/{x}/{file}:
+    get:
+      operationId: getTile
+      tags: [Tiles]
+      summary: Draw a Web Mercator tile of 256 pixels
+      x-role: read
+      security: *opendap_security
+      parameters:
+        - *versioned_dataset
+        - &map_variable {name: variable, in: path, required: true, schema: *text}
+        - &map_time {name: time, in: path, required: true, schema: *text,
+                     description: "A date, `latest`, or a number on an axis such as `month`"}
+        - {name: z, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 20}}
+        - {name: x, in: path, required: true, schema: *count}
+        - {name: file, in: path, required: true, description: "`Y.png`", schema: {type: string, pattern: '\.png$'}}
+        - &map_range {name: range, in: query, description: "MIN,MAX; by default fitted to the whole map", schema: *text}
+        - &map_scale {name: scale, in: query, schema: &scale {enum: [linear, log]}}
+        - &map_mask {name: mask, in: query, description: The expression of a filter `mask`, schema: *text}
+        - &map_level {name: level, in: query, description: By default the first, schema: {type: number}}
+        - &map_cache {name: cache, in: query, description: With false no earlier work is reused, schema: *flag}
+      responses:
+        "200": {description: The tile, content: {image/png: {}}}
+        default: *error
+  /tiles/{dataset}/{variable}/{time}/legend.json:
+    get:
+      operationId: getLegend
+      tags: [Tiles]
+      summary: Describe the colours of the tiles with the same parameters
+      x-role: read
+      security: *opendap_security
+      parameters: [*versioned_dataset, *map_variable, *map_time, *map_range, *map_scale, *map_mask, *map_level, *map_cache]
+      responses:
+        "200":
+          description: The legend
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [range, scale, colors]
+                properties:
+                  range: &map_numbers {type: array, items: {type: number}}
+                  scale: *scale
+                  colors: {description: Evenly spaced from the minimum to the maximum, type: array, items: *text}
+                  suggested_scale: *scale
+        default: *error
+  /tiles/{dataset}/axes.json:
+    get:
+      operationId: getMapAxes
+      tags: [Tiles]
+      summary: List the area, times and levels of a dataset's maps
+      x-role: read
+      security: *opendap_security
+      parameters: [*versioned_dataset]
+      responses:
+        "200":
+          description: The axes
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, bounds, native_zoom, times, levels]
+                properties:
+                  version: *count
+                  bounds: {description: "West, south, east and north", type: array, items: {type: number}}
+                  native_zoom: {description: The first zoom level whose pixels are smaller than a cell, type: integer}
+                  times: {description: "At most 20,000, evenly spaced", type: array, items: *text}
+                  levels: *map_numbers
+        default: *error
   /:
     get:
       operationId: getConsole
@@ -995,7 +1064,7 @@ paths:
       responses:
         "200":
           description: The file
-          content: {text/html: {}, text/css: {}, text/javascript: {}, image/svg+xml: {}}
+          content: {text/html: {}, text/css: {}, text/javascript: {}, image/svg+xml: {}, application/octet-stream: {}}
         default: *error
   /openapi.yaml:
     get:

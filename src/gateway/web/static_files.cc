@@ -19,6 +19,7 @@ std::string_view get_content_type(std::string_view path) {
       {".css", "text/css; charset=utf-8"},
       {".html", "text/html; charset=utf-8"},
       {".js", "text/javascript; charset=utf-8"},
+      {".shp", kBinaryContentType},
       {".svg", "image/svg+xml"},
       {".yaml", "application/yaml"}};
   return kContentTypes.at(path.substr(path.rfind('.')));
@@ -32,7 +33,13 @@ Status send_embedded_file(std::string_view path, HttpExchange& exchange) {
   }
   exchange.set_header("Content-Security-Policy", kContentSecurityPolicy);
   exchange.set_header("Referrer-Policy", "no-referrer");
-  return exchange.send_response(get_content_type(path), file->contents);
+  if (!path.starts_with("console/vendor/")) {
+    return exchange.send_response(get_content_type(path), file->contents);
+  }
+  // A large file is sent without a copy, and without raising the route's reservation.
+  exchange.set_header("Cache-Control", "max-age=86400");
+  NEARCUT_RETURN_IF_ERROR(exchange.begin_stream(get_content_type(path), file->contents.size()));
+  return exchange.write_stream({as_byte_span(file->contents)});
 }
 
 }  // namespace

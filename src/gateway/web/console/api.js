@@ -15,8 +15,8 @@ export function setToken(token, reason) {
 
 /** Returns a successful response, or throws an error with the server's message. */
 export async function sendRequest(path, options = {}) {
-  const { method = "GET", headers, body, signal, token = getToken() } = options;
-  const response = await fetch(`v1/${path}`, {
+  const { method = "GET", root = "v1", headers, body, signal, token = getToken() } = options;
+  const response = await fetch(`${root}/${path}`, {
     method,
     signal,
     body: body && JSON.stringify(body),

@@ -1,4 +1,4 @@
-// Shows the page that the URL's fragment names: #/SECTION or #/SECTION/NAME.
+// Shows the page that the URL's fragment names: #/SECTION or #/SECTION/NAME?PARAMETERS.
 
 import { getToken, setToken } from "./api.js";
 import { createNote } from "./components.js";
@@ -29,7 +29,7 @@ function updateNavigation(section) {
 }
 
 function showCurrentPage(event) {
-  const [, section = "datasets", encodedName = ""] = location.hash.split("/");
+  const [, section = "datasets", encodedName = ""] = location.hash.split("?")[0].split("/");
   updateNavigation(section);
   container.replaceChildren(createNote("Loading…"));
   renderPage(async (signal) => {

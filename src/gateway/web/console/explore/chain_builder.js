@@ -9,9 +9,8 @@ import {
   createSelect,
 } from "../components.js";
 import { createElement } from "../dom.js";
-import { readFormState, restoreFormState } from "./draft.js";
 import { BUILTIN_FILTERS } from "./filter_catalog.js";
-import { omitUndefinedValues, readValue } from "./parameter_values.js";
+import { omitUndefinedValues, readValue, writeValue } from "./parameter_values.js";
 
 const PROMPT = "Add a filter…";
 
@@ -34,11 +33,30 @@ function createControl(name, { choices, initial, hint, isWide }) {
   return createElement("input", { ...attributes, spellcheck: "false", autocomplete: "off" });
 }
 
-function createFilterForm(filterName, buttons) {
-  const ownParameters = BUILTIN_FILTERS[filterName] ?? REGISTERED_FILTER_PARAMETERS;
+/** Fills the fields from a filter of a query. Throws for a parameter that has no field. */
+function writeFilter(fields, filter, isBuiltin) {
+  const hasField = ([key]) => fields.some(({ name }) => name === key);
+  const { name, ...parameters } = filter;
+  const otherEntries = Object.entries(parameters).filter((entry) => !hasField(entry));
+  if (isBuiltin && otherEntries.length > 0) {
+    throw new Error(`the link's filter ${name} has the unknown parameter '${otherEntries[0][0]}'`);
+  }
+  const values = isBuiltin
+    ? parameters
+    : { ...filter, parameters: otherEntries.length ? Object.fromEntries(otherEntries) : undefined };
+  fields.forEach((field) => writeValue(field.control, field.type, values[field.name]));
+}
+
+/** Without `filter`, the fields have their initial values. */
+function createFilterForm(filterName, buttons, filter) {
+  const isBuiltin = Object.hasOwn(BUILTIN_FILTERS, filterName);
+  const ownParameters = isBuiltin ? BUILTIN_FILTERS[filterName] : REGISTERED_FILTER_PARAMETERS;
   const fields = Object.entries({ ...ownParameters, ...COMMON_PARAMETERS }).map(
     ([name, parameter]) => ({ ...parameter, name, control: createControl(name, parameter) }),
   );
+  if (filter) {
+    writeFilter(fields, filter, isBuiltin);
+  }
   const createFields = (isAdvanced) => {
     const group = fields.filter((field) => Boolean(field.isAdvanced) === isAdvanced);
     return createBlock(
@@ -60,11 +78,11 @@ function createFilterForm(filterName, buttons) {
     const { parameters, ...values } = omitUndefinedValues(fields.map(readEntry));
     return { name: filterName, ...parameters, ...values };
   };
-  return { element, readFilter, readDraft: () => [filterName, readFormState(element)] };
+  return { element, readFilter };
 }
 
-/** Returns the `element`, `readDraft`, and `readFilters`, which throws for a malformed field. */
-export function createChainBuilder(draft, onChange) {
+/** Returns the `element`, and `readFilters`, which throws for a malformed field. */
+export function createChainBuilder(filters, onChange) {
   const forms = [];
   const list = createElement("div", { class: "stack", oninput: onChange });
   const showForms = () => {
@@ -80,15 +98,15 @@ export function createChainBuilder(draft, onChange) {
     forms.splice(forms.indexOf(form), 1);
     showForms();
   };
-  const addForm = (filterName, state = []) => {
+  const addForm = (filterName, filter) => {
     const createIcon = (symbol, title, onclick) =>
       createButton(symbol, onclick, { class: "icon", title, "aria-label": title });
-    const form = createFilterForm(filterName, [
+    const buttons = [
       createIcon("↑", "Move up", () => moveForm(form, -1)),
       createIcon("↓", "Move down", () => moveForm(form, 1)),
       createIcon("✕", "Remove", () => removeForm(form)),
-    ]);
-    restoreFormState(form.element, state);
+    ];
+    const form = createFilterForm(filterName, buttons, filter);
     forms.push(form);
     list.append(form.element);
   };
@@ -97,7 +115,7 @@ export function createChainBuilder(draft, onChange) {
     target.value = PROMPT;
     onChange();
   };
-  draft.forEach(([filterName, state]) => addForm(filterName, state));
+  filters.forEach((filter) => addForm(filter.name, filter));
   const choices = [PROMPT, ...Object.keys(BUILTIN_FILTERS), "registered filter"];
   const selector = createSelect(choices, {
     "aria-label": "Add a filter",
@@ -109,7 +127,6 @@ export function createChainBuilder(draft, onChange) {
       createNote("They run in order, after decoding."),
       list,
     ),
-    readDraft: () => forms.map((form) => form.readDraft()),
     readFilters: () => forms.map((form) => form.readFilter()),
   };
 }

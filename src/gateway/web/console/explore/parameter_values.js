@@ -41,6 +41,16 @@ export function readValue(control, type, label) {
   }
 }
 
+/** The inverse of readValue(). */
+export function writeValue(control, type, value) {
+  const isJson = value !== undefined && (type === "json" || type === "object");
+  const text = isJson ? JSON.stringify(value) : [value ?? []].flat().join(", ");
+  if (control.options && ![...control.options].some((option) => option.value === text)) {
+    control.add(new Option(text));
+  }
+  control.value = text;
+}
+
 export function omitUndefinedValues(entries) {
   return Object.fromEntries(entries.filter(([, value]) => value !== undefined));
 }

@@ -14,6 +14,8 @@ const BOUND_LABELS = {
   level: ["First level", "Last level"],
   lat: ["South", "North"],
   lon: ["West", "East"],
+  y: ["First y", "Last y"],
+  x: ["First x", "Last x"],
   point: ["First point", "Last point"],
   region: ["First region", "Last region"],
   bin: ["First bin", "Last bin"],
@@ -58,21 +60,27 @@ function readBounds(axisName, fields) {
   return isBlank ? undefined : bounds.map(fillBound);
 }
 
-/** Selects the first of `variableNames`. The read functions throw for a malformed field. */
-export function createSelectionForm(dataset, variableNames, onChange) {
-  const checkboxes = variableNames.map((value, index) =>
-    createElement("input", { type: "checkbox", value, checked: index === 0 }),
+/** Shows `query`, by default with the first of `variableNames`. The read functions throw for a malformed field. */
+export function createSelectionForm(datasetAxes, variableNames, query, onChange) {
+  const selectedNames = query.variables ?? variableNames.slice(0, 1);
+  const checkboxes = variableNames.map((value) =>
+    createElement("input", { type: "checkbox", value, checked: selectedNames.includes(value) }),
   );
-  const axes = AXIS_NAMES.filter((name) => dataset.axes[name]).map((name) => ({
+  const axes = AXIS_NAMES.filter((name) => datasetAxes[name]).map((name) => ({
     name,
-    fields: createBoundFields(name, dataset.axes[name]),
+    fields: createBoundFields(name, datasetAxes[name]),
   }));
-  const setBounds = (box) => {
+  const writeBounds = (box) => {
     for (const { name, fields } of axes.filter((axis) => axis.name in box)) {
-      fields.forEach(({ control }, index) => (control.value = box[name][index] ?? ""));
+      const bounds = Array.isArray(box[name]) ? box[name] : [box[name], box[name]];
+      fields.forEach(({ control }, index) => (control.value = bounds[index] ?? ""));
     }
+  };
+  const setBounds = (box) => {
+    writeBounds(box);
     onChange();
   };
+  writeBounds(query.box ?? {});
   const allFields = axes.flatMap((axis) => axis.fields);
   const element = createCard(
     ["Selection", createButton("Whole area", () => setBounds({ lat: [], lon: [] }))],

@@ -12,9 +12,9 @@ import {
 import { createElement } from "../dom.js";
 import { createChainBuilder } from "../explore/chain_builder.js";
 import { createCodePanel } from "../explore/code_panel.js";
-import { loadDraft, readFormState, restoreFormState, saveDraft } from "../explore/draft.js";
 import { createEstimate, findRefusalReason } from "../explore/estimate.js";
-import { createPreview } from "../explore/preview.js";
+import { openPageLink } from "../explore/page_link.js";
+import { createPreview, fetchMapAxes } from "../explore/preview.js";
 import { createRunPanel } from "../explore/run_panel.js";
 import { createSelectionForm } from "../explore/selection_form.js";
 import { formatBytes } from "../format.js";
@@ -33,14 +33,34 @@ function createAttributeCard(dataset) {
   return createCard("Attributes", owners.map(createSection));
 }
 
-function createQueryEditor(dataset, pageSignal) {
-  const isFlag = (name) => dataset.variables[name].is_flag;
-  const names = Object.keys(dataset.variables).sort((left, right) => isFlag(left) - isFlag(right));
-  const selection = createSelectionForm(dataset, names, updateQuery);
-  const draft = loadDraft(dataset);
-  restoreFormState(selection.element, draft.selection);
-  const chain = createChainBuilder(draft.filters, updateQuery);
-  const preview = createPreview(dataset, names, selection.setBounds, pageSignal);
+/** A box selects by latitude and longitude also on a native grid and in a swath. */
+function listBoxAxes(dataset, mapAxes) {
+  if (!mapAxes) {
+    return dataset.axes;
+  }
+  const [west, south, east, north] = mapAxes.bounds;
+  return { lat: { first: south, last: north }, lon: { first: west, last: east }, ...dataset.axes };
+}
+
+/** Returns the quantities before the flags, and the positions of a swath's pixels last. */
+function sortVariableNames({ variables, variable_names, swath }) {
+  const isPosition = (name) => Boolean(swath) && ["lat", "lon", "time"].includes(name);
+  const getRank = (name) => 2 * isPosition(name) + variables[name].is_flag;
+  return variable_names.toSorted((left, right) => getRank(left) - getRank(right));
+}
+
+function createQueryEditor(dataset, axes, pageSignal) {
+  const variableNames = sortVariableNames(dataset);
+  const link = openPageLink(dataset, pageSignal);
+  const boxAxes = listBoxAxes(dataset, axes);
+  const selection = createSelectionForm(boxAxes, variableNames, link.query, updateQuery);
+  const defaultFilters = dataset.swath ? [{ name: "regrid", resolution: 0.25 }] : [];
+  const chain = createChainBuilder(link.query.filters ?? defaultFilters, updateQuery);
+  const callbacks = { onSelect: selection.setBounds, onChange: link.update };
+  const preview = createPreview(
+    { dataset, axes, variableNames, state: link.state, ...callbacks },
+    pageSignal,
+  );
   const runPanel = createRunPanel(pageSignal);
   const codePanel = createCodePanel();
   const runButton = createButton("Run", () => runPanel.startQuery(readQuery()), {
@@ -62,12 +82,12 @@ function createQueryEditor(dataset, pageSignal) {
       preview.showBox(selection.readBox());
       const query = readQuery();
       codePanel.showQuery(query);
+      link.update({ query: JSON.stringify({ ...query, dataset: undefined }) });
       await waitMilliseconds(DEBOUNCE_MILLISECONDS);
       const explanation = await requestJson("explain", { method: "POST", body: query, signal });
       runButton.disabled = signal.aborted || Boolean(findRefusalReason(explanation));
       return createEstimate(explanation);
     });
-    saveDraft(dataset, { selection: readFormState(selection.element), filters: chain.readDraft() });
   }
 
   updateQuery();
@@ -83,5 +103,7 @@ export async function createDatasetPage(signal, name) {
   const dataset = await requestJson(`datasets/${encodeURIComponent(name)}`, { signal });
   const size = formatBytes(dataset.uncompressed_bytes);
   const summary = `version ${dataset.version} · ${formatDatasetShape(dataset)} · ${size}`;
-  return [createPageTitle(dataset.name, createNote(summary)), createQueryEditor(dataset, signal)];
+  const editor = createQueryEditor(dataset, await fetchMapAxes(dataset, signal), signal);
+  const copyButton = createButton("Copy link", () => navigator.clipboard.writeText(location.href));
+  return [createPageTitle(dataset.name, createNote(summary), copyButton), editor];
 }

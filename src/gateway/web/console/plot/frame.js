@@ -84,13 +84,7 @@ export function createPlotFrame(xScale, yScale, content, describePoint) {
     caption.textContent = describePoint(...getPoint(event));
   });
   const image = createSvgElement("svg", { viewBox, role: "img" }, group);
-  return {
-    element: createElement("figure", {}, image, caption),
-    surface,
-    xScale,
-    yScale,
-    getPoint,
-  };
+  return createElement("figure", {}, image, caption);
 }
 
 /** Describes one element of each variable, given as pairs of a variable and an index. */

@@ -1,4 +1,4 @@
-// Draws a variable over two coordinates as a raster with a color bar.
+// Draws a variable over two coordinates other than lat and lon as a raster with a color bar.
 
 import { createElement, createSvgElement } from "../dom.js";
 import {
@@ -12,35 +12,42 @@ import {
 } from "./frame.js";
 import { listTicks } from "./ticks.js";
 
-const MAX_HEIGHT = 380;
-const MIN_SIDE = 150;
+const HEIGHT = 380;
 // In cell widths. Covers rounded bounds and unequal months.
 const MAX_CELL_RADIUS = 0.65;
 const COLOR_BAR_WIDTH = 12;
+// The colors of the gateway's tiles.
 const SEQUENTIAL_COLORS = [
-  [34, 26, 92],
-  [38, 98, 160],
-  [36, 164, 156],
-  [150, 208, 96],
-  [252, 234, 96],
+  [60, 10, 90],
+  [62, 72, 140],
+  [42, 122, 145],
+  [36, 168, 130],
+  [124, 208, 80],
+  [252, 232, 40],
 ];
 const DIVERGING_COLORS = [
-  [28, 70, 150],
-  [124, 174, 218],
-  [248, 246, 242],
-  [236, 146, 108],
-  [164, 24, 40],
+  [10, 50, 110],
+  [55, 130, 190],
+  [165, 205, 228],
+  [250, 250, 248],
+  [246, 180, 150],
+  [205, 80, 65],
+  [110, 5, 30],
 ];
 
+export function selectColors(isDiverging) {
+  return isDiverging ? DIVERGING_COLORS : SEQUENTIAL_COLORS;
+}
+
 function interpolateColor(colors, fraction) {
-  const position = fraction * (colors.length - 1);
+  const position = Math.min(Math.max(fraction, 0), 1) * (colors.length - 1);
   const index = Math.min(Math.floor(position), colors.length - 2);
   const [low, high] = colors.slice(index);
   return low.map((value, channel) => value + (high[channel] - value) * (position - index));
 }
 
 /** Values that extend similarly far on both sides of zero get colors that are centred on it. */
-function chooseColorScale(values) {
+export function chooseColorScale(values) {
   const [min, max] = getValueRange(values);
   const magnitude = Math.max(-min, max);
   return Math.min(-min, max) > magnitude / 5
@@ -49,7 +56,8 @@ function chooseColorScale(values) {
 }
 
 /** `getFraction` maps a pixel to [0, 1], or to NaN for a missing cell. */
-function createRaster(x, width, height, colors, getFraction) {
+export function paintPixels(canvas, colors, getFraction) {
+  const { width, height } = canvas;
   const image = new ImageData(width, height);
   for (let index = 0; index < width * height; ++index) {
     const fraction = getFraction(index % width, Math.floor(index / width));
@@ -58,8 +66,12 @@ function createRaster(x, width, height, colors, getFraction) {
       image.data[4 * index + 3] = 255;
     }
   }
-  const canvas = createElement("canvas", { width, height });
   canvas.getContext("2d").putImageData(image, 0, 0);
+}
+
+function createRaster(x, width, height, colors, getFraction) {
+  const canvas = createElement("canvas", { width, height });
+  paintPixels(canvas, colors, getFraction);
   return createSvgElement("foreignObject", { x, width, height }, canvas);
 }
 
@@ -75,7 +87,7 @@ function createColorBar(variable, { colors, min, max }, x, height) {
 }
 
 /** Returns the range between the outer cell edges. */
-function getExtent({ values, bounds }) {
+export function getExtent({ values, bounds }) {
   if (bounds || values.length === 1) {
     return getValueRange(bounds ?? values);
   }
@@ -83,18 +95,14 @@ function getExtent({ values, bounds }) {
 }
 
 function createScales(rows, columns) {
-  const [xRange, yRange] = [getExtent(columns), getExtent(rows)];
-  const isGeographic = rows.name === "lat" && columns.name === "lon";
-  const aspectRatio = isGeographic ? (xRange[1] - xRange[0]) / (yRange[1] - yRange[0]) : 2;
-  const limitSide = (side, maxSide) => Math.round(Math.min(Math.max(side, MIN_SIDE), maxSide));
   return [
-    createScale(columns, xRange, 0, limitSide(MAX_HEIGHT * aspectRatio, MAX_PLOT_WIDTH)),
-    createScale(rows, yRange, limitSide(MAX_PLOT_WIDTH / aspectRatio, MAX_HEIGHT), 0),
+    createScale(columns, getExtent(columns), 0, MAX_PLOT_WIDTH),
+    createScale(rows, getExtent(rows), HEIGHT, 0),
   ];
 }
 
 /** Returns a function that maps a coordinate to the index of its cell, or to NaN in a gap. */
-function createCellLocator({ name, values, bounds }) {
+export function createCellLocator({ name, values, bounds }) {
   const distances = Float64Array.from(values.slice(1), (value, index) => value - values[index]);
   const medianSpacing = distances.sort()[(distances.length - 1) >> 1] ?? Infinity;
   // The bounds of a time step may be much shorter than the period that it stands for.
