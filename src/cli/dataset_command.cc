@@ -54,7 +54,12 @@ void print_dataset(const Json& dataset) {
   for (const char* key : {"name", "version", "uuid", "commit_time", "owner", "calendar"}) {
     rows.push_back({key, format_value(dataset.at(key))});
   }
-  for (const auto& [name, axis] : dataset.at("axes").items()) {
+  const Json swath = dataset.value("swath", Json::object());
+  for (const auto& [key, value] : swath.items()) {
+    rows.push_back({"swath " + key, format_value(value)});
+  }
+  const Json axes = swath.empty() ? dataset.at("axes") : Json::object();
+  for (const auto& [name, axis] : axes.items()) {
     rows.push_back({"axis " + name,
                     fmt::format("{} cells from {} to {}", format_value(axis.at("size")),
                                 format_value(axis.at("first")), format_value(axis.at("last")))});

@@ -6,7 +6,9 @@ namespace nearcut {
 
 Parameter make_segment_shape_option() {
   return {.name = "--segment-shape",
-          .help = "Cells per segment along each axis (default: about 64 MB per segment)",
+          .help =
+              "Cells per segment along each axis (default: about 64 MB per segment); for a swath, "
+              "pages and degrees",
           .value_name = "TIME,LAT,LON"};
 }
 

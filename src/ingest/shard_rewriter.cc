@@ -5,8 +5,10 @@
 
 #include "catalog/records/dataset_splice.h"
 #include "grid/step_copying.h"
+#include "grid/swath/granule_page.h"
 #include "grid/time_segments.h"
 #include "scan/segment_reader.h"
+#include "storage/swath_fill.h"
 #include "stream/buffer.h"
 
 namespace nearcut {
@@ -23,6 +25,13 @@ Region get_chunk_column(const ShardDescriptor& shard, const ChunkPosition& posit
   Region column = ChunkGrid(shard.region, shard.chunk_shape).get_chunk_region(position);
   column.time = shard.region.time;
   return intersect_regions(column, shard.region);
+}
+
+bool may_have_pixels(const GranulePage& page, const Region& cells) {
+  return std::ranges::any_of(page.footprints, [&](const Footprint& footprint) {
+    return !intersect_ranges(footprint.rows, cells.lat).empty() &&
+           !intersect_ranges(footprint.columns, cells.lon).empty();
+  });
 }
 
 }  // namespace
@@ -42,10 +51,7 @@ class ShardRewriter::ColumnReader {
 
   /// The result is valid until the next call.
   Result<CellView> read_chunk(const Region& cells) {
-    if (cells.time.begin == first_time_index_) {
-      next_source_ = sources_.begin();
-      unread_time_ = {};
-    }
+    begin_chunk(cells);
     const CellView view = make_dense_view(buffer_.data(), cells);
     const std::size_t step_bytes = view.time_stride * get_element_bytes(type_);
     for (std::int64_t step = 0; step < cells.time.size(); ++step) {
@@ -59,24 +65,41 @@ class ShardRewriter::ColumnReader {
     return view;
   }
 
+  /// Takes the place of read_chunk() for a chunk of one time step.
+  void skip_chunk(const Region& cells) {
+    begin_chunk(cells);
+    take_step();
+  }
+
  private:
-  Status read_step(const Region& cells, std::byte* destination, std::size_t step_bytes) {
-    if (unread_time_.empty()) {
-      const SourceRange& source = *next_source_++;
-      unread_time_ = source.time;
-      reader_.reset();
-      if (source.dataset) {
-        reader_ = create_replica_reader(rewriter_.replicas_, {source.dataset, {variable_index_}},
-                                        context_);
-        const Region region{source.time, cells.level_index, cells.lat, cells.lon};
-        reader_->set_local_region(has_small_replies_ ? region : Region());
-        NEARCUT_RETURN_IF_ERROR(reader_->open_region(region));
-      }
+  void begin_chunk(const Region& cells) {
+    if (cells.time.begin == first_time_index_) {
+      next_source_ = sources_.begin();
+      unread_time_ = {};
     }
-    const std::int64_t time_index = unread_time_.begin++;
-    if (!reader_) {
+  }
+
+  /// Returns the index of the next step in its source.
+  std::int64_t take_step() {
+    if (unread_time_.empty()) {
+      unread_time_ = next_source_++->time;
+      reader_.reset();
+    }
+    return unread_time_.begin++;
+  }
+
+  Status read_step(const Region& cells, std::byte* destination, std::size_t step_bytes) {
+    const std::int64_t time_index = take_step();
+    const std::shared_ptr<const Dataset>& source = std::prev(next_source_)->dataset;
+    if (!source) {
       std::memset(destination, 0, step_bytes);
       return {};
+    }
+    if (!reader_) {
+      reader_ = create_replica_reader(rewriter_.replicas_, {source, {variable_index_}}, context_);
+      const Region region{{time_index, unread_time_.end}, cells.level_index, cells.lat, cells.lon};
+      reader_->set_local_region(has_small_replies_ ? region : Region());
+      NEARCUT_RETURN_IF_ERROR(reader_->open_region(region));
     }
     NEARCUT_RETURN_IF_ERROR(reader_->read_rows(time_index, cells.lat, {&destination, 1}));
     const std::size_t row_bytes = cells.lon.size() * get_element_bytes(type_);
@@ -184,6 +207,7 @@ std::vector<ShardRewriter::SourceRange> ShardRewriter::list_sources(
 
 Status ShardRewriter::write_cells(const TimeExtent& extent, ShardWriter& writer) const {
   const ShardDescriptor& target = writer.get_descriptor();
+  const Dataset& dataset = *attempt_.dataset;
   ColumnReader values(*this, extent, target, target.key.variable_index);
   std::optional<ColumnReader> qualities;
   if (const std::optional<LayerRule> rule = writer.get_layer_rule()) {
@@ -191,8 +215,15 @@ Status ShardRewriter::write_cells(const TimeExtent& extent, ShardWriter& writer)
   }
   const ChunkGrid chunks(target.region, target.chunk_shape);
   for (std::int64_t index = 0; index < chunks.get_chunk_count(); ++index) {
-    const Region cells = intersect_regions(
-        chunks.get_chunk_region(chunks.get_stored_position(index)), target.region);
+    const ChunkPosition position = chunks.get_stored_position(index);
+    const Region cells = intersect_regions(chunks.get_chunk_region(position), target.region);
+    if (const std::int64_t step = cells.time.begin - extent.stored_offset;
+        is_swath(dataset) && !may_have_pixels(get_granule_page(dataset, step), cells)) {
+      values.skip_chunk(cells);
+      NEARCUT_RETURN_IF_ERROR(writer.add_constant_chunk(
+          position, get_swath_fill_bits(dataset.variables[target.key.variable_index], step)));
+      continue;
+    }
     NEARCUT_ASSIGN_OR_RETURN(const CellView chunk, values.read_chunk(cells));
     NEARCUT_ASSIGN_OR_RETURN(const CellView quality,
                              qualities ? qualities->read_chunk(cells) : CellView());

@@ -15,10 +15,12 @@
 #include "job/job_coordination.h"
 #include "job/job_records.h"
 #include "job/partitioning.h"
+#include "job/pixel_counting.h"
 #include "job/plan_description.h"
 #include "job/query_reports.h"
 #include "job/request_planner.h"
 #include "plan/inputs/planned_input.h"
+#include "plan/swath/pixel_chain.h"
 #include "result/compressed_buffer.h"
 
 namespace nearcut {
@@ -310,11 +312,28 @@ class JobRunner {
     return job_->is_temporary ? JobState::queued : JobState::running;
   }
 
-  PlanService::PlanResult create_plan() {
+  /// Replaces the query by one that has the counts of its pixels.
+  Status count_pixels() {
+    NEARCUT_ASSIGN_OR_RETURN(const std::string text, planner_->read_query_text());
+    auto counted =
+        count_query_pixels(services_, client_, text, pinned_versions_, maintain_connection_);
+    if (!counted) {
+      failure_ = std::move(counted.error());
+      return tl::make_unexpected(failure_.error);
+    }
+    pinned_versions_ = std::move(counted->pinned_versions);
     NEARCUT_ASSIGN_OR_RETURN(
-        auto job,
-        planner_->create_plan(request_.cursor ? request_.cursor->pinned_versions : PinnedVersions{},
-                              maintain_connection_));
+        planner_, RequestPlanner::create(services_.plans, client_, std::move(counted->text)));
+    return {};
+  }
+
+  PlanService::PlanResult create_plan() {
+    PlanService::PlanResult planned = planner_->create_plan(pinned_versions_, maintain_connection_);
+    if (!planned && is_uncounted_pixels_error(planned.error())) {
+      NEARCUT_RETURN_IF_ERROR(count_pixels());
+      planned = planner_->create_plan(pinned_versions_, maintain_connection_);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(auto job, std::move(planned));
     report_.dataset_name = job->get_plan().sources.front().scan.dataset->name;
     report_.selected_bytes = sum_with_inputs(job->get_plan(), &QueryPlan::selected_bytes);
     if (request_.cursor) {
@@ -595,6 +614,8 @@ class JobRunner {
   };
   Reservation cursor_reservation_;
   std::optional<RequestPlanner> planner_;
+  PinnedVersions pinned_versions_ =
+      request_.cursor ? request_.cursor->pinned_versions : PinnedVersions();
   std::shared_ptr<const PreparedJob> job_;
   bool has_sent_description_ = false;
   std::optional<AdmissionService::Registration> admission_;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/records/detached_jobs.h"
+#include "job/pixel_counting.h"
 #include "plan/inputs/planned_input.h"
 #include "result/output_attributes.h"
 
@@ -31,7 +32,7 @@ Result<ResultDescription> describe_plan_result(const QueryPlan& plan, const std:
   const Tiling& tiling = plan.result_tiling;
   NEARCUT_ASSIGN_OR_RETURN(
       ResultDescription description,
-      describe_result({job_id, plan.computation_id, plan.pinned_versions, plan.query_text,
+      describe_result({job_id, plan.computation_id, plan.pinned_versions, remove_pixel_counts(plan),
                        dataset.name, dataset.uuid, dataset.version},
                       plan.result_schema, tiling.time_edges, tiling.lat_edges, tiling.lon_edges));
   if (is_fetch_query(plan, dataset)) {

@@ -31,6 +31,8 @@ class RequestPlanner {
   [[nodiscard]] PlanService::PlanResult try_create_pooled_plan(
       const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption);
 
+  [[nodiscard]] Result<std::string> read_query_text() const { return query_text_.read_text(); }
+
   /// Sets the client's reservation without waiting. After an error it may hold nothing.
   [[nodiscard]] Status try_reserve_memory(std::size_t byte_count);
 

@@ -338,7 +338,7 @@ Status bind_query(const Query& query, const FilterResolver& resolve_filter,
   NEARCUT_RETURN_IF_ERROR(insert_joins(query, context, bound));
   Binder binder(query, bound);
   NEARCUT_RETURN_IF_ERROR(binder.bind_inputs(context.resolve_dataset));
-  NEARCUT_RETURN_IF_ERROR(bind_pixel_filters(bound));
+  NEARCUT_RETURN_IF_ERROR(bind_pixel_filters(query, bound));
   return binder.bind_columns();
 }
 

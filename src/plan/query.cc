@@ -131,6 +131,10 @@ Result<Query> parse_query(const Json& document) {
     query.floating_point_type = *parse_data_type(*type_name);
   }
   query.uses_cache = reader.get_optional<bool>("cache").value_or(is_cache_used_by_default());
+  // Users write no counts, so errors do not list them among the valid keys.
+  if (document.contains(kPixelCountsKey)) {
+    query.pixel_counts = reader.get_optional<std::vector<std::int64_t>>(kPixelCountsKey);
+  }
   NEARCUT_RETURN_IF_ERROR(reader.check_members());
   if (box != nullptr) {
     NEARCUT_ASSIGN_OR_RETURN(query.box, parse_box(*box));

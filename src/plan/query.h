@@ -15,6 +15,7 @@ namespace nearcut {
 inline constexpr std::size_t kMaxQueryBytes = 4 * kMebibyte;
 inline constexpr std::size_t kMaxFilterCount = 32;
 inline constexpr std::size_t kMaxVariableCount = 256;
+inline constexpr std::string_view kPixelCountsKey = "pixel_counts";
 
 /// A query's syntax, before any name is resolved.
 struct Query {
@@ -31,6 +32,9 @@ struct Query {
   std::optional<DataType> floating_point_type;
   /// See QueryPlan::uses_cache.
   bool uses_cache = true;
+  /// The gateway adds these to a query whose result is the pixels of a swath. With none, the result
+  /// is the counts themselves. See filters/swath/list_pixels.h.
+  std::optional<std::vector<std::int64_t>> pixel_counts;
 };
 
 /// Returns ErrorCode::invalid_argument if the output of a filter exceeds kMaxVariableCount.

@@ -5,6 +5,8 @@
 #include <set>
 #include <utility>
 
+#include "grid/axis_kind.h"
+#include "grid/swath/granule_page.h"
 #include "grid/time_units.h"
 #include "result/chunk_sizes.h"
 #include "result/output_attributes.h"
@@ -122,6 +124,11 @@ ResultVariable make_data_variable(const StreamVariable& source,
   }
   if (std::string names = list_non_dimension_coordinates(description); !names.empty()) {
     variable.attributes["coordinates"] = std::move(names);
+  }
+  // The positions of pixels are too many for the description, so they arrive as variables.
+  if (description.axes[kLonAxis].name == get_axis_name(AxisKind::pixel) &&
+      std::ranges::count(kPositionNames, source.name) == 0) {
+    variable.attributes["coordinates"] = "time lat lon";
   }
   return variable;
 }

@@ -1,33 +1,16 @@
 #include "client/ingest/swath_upload.h"
 
-#include <cstring>
 #include <deque>
-#include <limits>
 
 #include "client/ingest/compressed_shard.h"
 #include "client/ingest/parallel_loop.h"
 #include "storage/codec/chunk_codec.h"
+#include "storage/swath_fill.h"
 
 namespace nearcut {
 namespace {
 
 constexpr std::size_t kStagingPageBytes = 16 * kKibibyte;
-
-/// Returns the stored value of the cells without a pixel. The codec omits it if it is an extreme,
-/// as most missing values are.
-ValueBits choose_fill_bits(DataType type, const Packing& packing) {
-  return visit_data_type(type, [&]<typename T>(T) {
-    using Limits = std::numeric_limits<T>;
-    T fill = Limits::is_integer ? Limits::lowest() : Limits::quiet_NaN();
-    if (!packing.missing_values.empty()) {
-      const ExactNumber value = packing.missing_values.front();
-      fill = value >= Limits::lowest() && value <= Limits::max() ? static_cast<T>(value) : fill;
-    }
-    ValueBits bits = 0;
-    std::memcpy(&bits, &fill, sizeof(fill));
-    return bits;
-  });
-}
 
 /// The chunks of one page that have pixels, compressed until their shards are written.
 struct StagedPage {
@@ -93,9 +76,7 @@ class SwathUpload {
   }
 
   [[nodiscard]] ValueBits get_fill_bits(std::size_t page_index, std::size_t variable_index) const {
-    const DatasetVariable& variable = dataset_.variables[variable_index];
-    return choose_fill_bits(variable.stored_type,
-                            variable.get_packing(get_source_step(page_index)));
+    return get_swath_fill_bits(dataset_.variables[variable_index], get_source_step(page_index));
   }
 
   /// Calls `visit(first_cell)` with the index in the page of the start of each row of a chunk.

@@ -6,6 +6,7 @@
 #include "filters/registry.h"
 #include "filters/select/cell_mask.h"
 #include "filters/select/polygon_raster.h"
+#include "filters/swath/pixel_polygon.h"
 #include "grid/geometry/native_grid.h"
 
 namespace nearcut {
@@ -54,31 +55,15 @@ Result<Selection> select_enclosing_box(const Grid& grid, const std::vector<RowRa
 }
 
 Result<std::vector<Polygon>> read_polygons(JsonObjectReader& parameters) {
-  const Json* geometry = parameters.find_member("geometry");
-  if (geometry == nullptr) {
-    parameters.record_error("'geometry' is required");
-  }
-  LongEdgeRule rule = LongEdgeRule::refuse;
-  if (const auto name = parameters.get_choice("long_edges", {"wrap", "straight"})) {
-    rule = name == "wrap" ? LongEdgeRule::wrap : LongEdgeRule::straight;
-  }
-  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
-  return parse_geojson_polygons(*geometry, rule);
+  NEARCUT_ASSIGN_OR_RETURN(const auto members, read_geometry_members(parameters));
+  return parse_geojson_polygons(*members.geometry, members.rule);
 }
 
 Result<std::vector<RowRanges>> find_inside_cells(const std::vector<Polygon>& polygons,
                                                  const Grid& grid, NormalForm& form) {
   NEARCUT_RETURN_IF_ERROR(check_horizontal_cells(grid, "polygon"));
   std::vector<double> numbers;
-  for (const Polygon& polygon : polygons) {
-    numbers.push_back(static_cast<double>(polygon.size()));
-    for (const Ring& ring : polygon) {
-      numbers.push_back(static_cast<double>(ring.size()));
-      for (const Vertex vertex : ring) {
-        numbers.insert(numbers.end(), {vertex.lon, vertex.lat});
-      }
-    }
-  }
+  append_polygon_numbers(polygons, numbers);
   form.add_list("geometry", numbers);
   return rasterize_polygons(polygons, grid);
 }
@@ -141,7 +126,8 @@ Result<LogicalFilter> parse_polygon(JsonObjectReader& parameters) {
           [polygons](const FilterArguments& arguments, std::span<const ColumnId> column_ids,
                      const Grid* polygon_grid) {
             return create_polygon_mask_plan(*polygons, arguments, column_ids, polygon_grid);
-          }};
+          },
+      .make_pixel_filter = [polygons] { return make_pixel_polygon_filter(polygons); }};
 }
 
 }  // namespace

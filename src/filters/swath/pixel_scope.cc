@@ -1,6 +1,7 @@
 #include "filters/swath/pixel_scope.h"
 
 #include "filters/common/column_kernels.h"
+#include "grid/axis_factory.h"
 #include "grid/coordinates.h"
 
 namespace nearcut {
@@ -104,6 +105,16 @@ Result<PositionColumns> find_position_columns(const Schema& schema) {
   }
   return PositionColumns{indices[kPixelLatIndex], indices[kPixelLonIndex],
                          indices[kPixelTimeIndex]};
+}
+
+void set_list_axis(Axis axis, Schema& schema) {
+  schema.pixel_scope = nullptr;
+  schema.segment_end_times = nullptr;
+  schema.time_boundaries = schema.lat_boundaries = {Boundary::none};
+  schema.lon_boundaries.assign(axis.values.size(), Boundary::none);
+  schema.grid.time = std::make_shared<Axis>(make_absent_axis("time"));
+  schema.grid.lat = std::make_shared<Axis>(make_absent_axis("lat"));
+  schema.grid.lon = std::make_shared<Axis>(std::move(axis));
 }
 
 void select_decoded_range(const Column& column, const Interval& range,

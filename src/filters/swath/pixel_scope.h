@@ -76,6 +76,14 @@ struct PositionColumns {
   return {kPositionNames.begin(), kPositionNames.end()};
 }
 
+/// For a filter whose output depends on the time of the box to the second.
+inline void write_time_bounds(const PixelScope& scope, NormalForm& selection_form) {
+  selection_form.add_values("time", scope.box.time.min, scope.box.time.max);
+}
+
+/// Ends the pixels of `schema`, and makes `axis` its only dimension.
+void set_list_axis(Axis axis, Schema& schema);
+
 /// Selects the valid cells of `column` whose decoded value is in `range`.
 void select_decoded_range(const Column& column, const Interval& range,
                           std::span<std::uint64_t> output);

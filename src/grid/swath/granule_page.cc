@@ -72,6 +72,7 @@ Status validate_granule_pages(const Dataset& dataset) {
   const bool is_valid =
       is_swath(grid) && has_kind(*grid.lon, AxisKind::scan_pixel) &&
       is_dimension_of_kind(*grid.time, AxisKind::time) && !grid.level->is_dimension &&
+      dataset.layout.chunk_shape.time == 1 && dataset.quality_variable_name.empty() &&
       grid.lat->size() % shape.lat == 0 && grid.lon->size() % shape.lon == 0 &&
       std::ssize(dataset.granule_pages) == grid.time->size() &&
       std::ranges::mismatch(kPositionNames, dataset.variables, {}, {}, &DatasetVariable::name)

@@ -1,11 +1,16 @@
 #include "plan/swath/pixel_chain.h"
 
+#include "filters/swath/list_pixels.h"
 #include "filters/swath/pixel_periods.h"
 #include "filters/swath/select_pixels.h"
 #include "plan/bound_query.h"
 
 namespace nearcut {
 namespace {
+
+constexpr std::string_view kUncountedPixelsMessage =
+    "the result is the pixels of a swath, whose number is known only while the query runs, so it "
+    "can only be downloaded; to explain, detach, save or join it, add the filter 'regrid'";
 
 Status check_single_input(const BoundQuery& bound) {
   const auto swath = std::ranges::find_if(
@@ -21,16 +26,15 @@ Status check_single_input(const BoundQuery& bound) {
 
 }  // namespace
 
-Status bind_pixel_filters(BoundQuery& bound) {
+Status bind_pixel_filters(const Query& query, BoundQuery& bound) {
   NEARCUT_RETURN_IF_ERROR(check_single_input(bound));
   const Dataset& dataset = *bound.inputs.front().dataset;
   if (!is_swath(dataset.grid)) {
     return {};
   }
-  auto filter = bound.filters.insert(std::next(bound.filters.begin()),
-                                     {.name = "select_pixels",
-                                      .logical = make_pixel_selection_filter(),
-                                      .box = bound.filters.front().box});
+  auto filter = bound.filters.insert(
+      std::next(bound.filters.begin()),
+      {.name = "select_pixels", .logical = make_pixel_selection_filter(), .box = query.box});
   for (; filter != bound.filters.end(); ++filter) {
     for (const std::string& name : filter->logical.referenced_names) {
       if (name.find(':') != std::string::npos) {
@@ -52,8 +56,19 @@ Status bind_pixel_filters(BoundQuery& bound) {
           filter->name, dataset.name);
     }
   }
-  return make_error(ErrorCode::invalid_argument, "dataset '{}' is a swath; add the filter 'regrid'",
-                    dataset.name);
+  if (!query.pixel_counts) {
+    return make_error(ErrorCode::invalid_argument, "{}", kUncountedPixelsMessage);
+  }
+  const bool is_counting = query.pixel_counts->empty();
+  bound.filters.push_back({.name = is_counting ? "count_pixels" : "list_pixels",
+                           .logical = is_counting ? make_pixel_counting_filter()
+                                                  : make_pixel_listing_filter(*query.pixel_counts),
+                           .box = query.box});
+  return {};
+}
+
+bool is_uncounted_pixels_error(const Error& error) {
+  return error.message == kUncountedPixelsMessage;
 }
 
 Result<Selection> select_stored_cells(const std::shared_ptr<const Dataset>& dataset, const Box& box,

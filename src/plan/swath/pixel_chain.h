@@ -1,6 +1,7 @@
 #pragma once
 
 #include "filters/swath/pixel_scope.h"
+#include "plan/query.h"
 
 // The parts of planning that differ for a swath. Its chain runs on pixels up to the first filter
 // that gives them a grid.
@@ -10,8 +11,12 @@ namespace nearcut {
 struct BoundQuery;
 
 /// If the query's dataset is a swath, inserts the selection of the box, and replaces the filters on
-/// pixels by their LogicalFilter::make_pixel_filter. Precedes the binding of columns.
-[[nodiscard]] Status bind_pixel_filters(BoundQuery& bound);
+/// pixels by their LogicalFilter::make_pixel_filter. If none gives them a grid, appends their
+/// counting or listing. Precedes the binding of columns.
+[[nodiscard]] Status bind_pixel_filters(const Query& query, BoundQuery& bound);
+
+/// Returns whether planning has failed only for lack of Query::pixel_counts.
+[[nodiscard]] bool is_uncounted_pixels_error(const Error& error);
 
 /// Like select_box(). For a swath, selects all cells of the steps that overlap the box's time, and
 /// sets `scope`.

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "grid/swath/granule_page.h"
+#include "grid/time_units.h"
 #include "sources/cf/conventions.h"
 #include "sources/cf/overrides.h"
 #include "sources/cf/time_axis.h"
@@ -31,7 +32,7 @@ PixelArray make_pixel_array(const SourceArray& array, const PixelCoordinates& co
 
 DatasetVariable describe_position(std::size_t index) {
   constexpr std::array kStandardNames = {"latitude", "longitude", "time"};
-  constexpr std::array kUnits = {"degrees_north", "degrees_east", "seconds since 1970-01-01"};
+  constexpr std::array kUnits = {"degrees_north", "degrees_east", kTimeUnits};
   return {.name = std::string(kPositionNames[index]),
           .attributes = {{"standard_name", kStandardNames[index]}, {"units", kUnits[index]}}};
 }

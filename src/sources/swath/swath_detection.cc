@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "grid/axis_kind.h"
 #include "sources/cf/conventions.h"
 #include "sources/cf/overrides.h"
 #include "sources/cf/result_axes.h"
@@ -17,12 +18,18 @@ namespace {
 std::optional<PixelCoordinates> open_coordinates(const std::filesystem::path& path,
                                                  const CfOptions& options, ArraySource& source) {
   source = open_array_source(path).value_or(ArraySource());
-  if (!apply_overrides(options.profile, source) || is_result_file(source)) {
+  if (!apply_overrides(options.profile, source)) {
     return std::nullopt;
   }
   apply_coordinate_conventions(source);
   auto coordinates = find_pixel_coordinates(source, options.variable_names);
-  return coordinates && !has_geographic_axes(source, *coordinates) ? coordinates : std::nullopt;
+  // A result keeps its axes, such as `point`, unless it lists pixels.
+  if (!coordinates || has_geographic_axes(source, *coordinates) ||
+      (is_result_file(source) &&
+       coordinates->dimensions.front() != get_axis_name(AxisKind::pixel))) {
+    return std::nullopt;
+  }
+  return coordinates;
 }
 
 bool follows_swath_convention(const ArraySource& source, const PixelCoordinates& coordinates) {
