@@ -504,6 +504,7 @@ class FilterMethods(abc.ABC):
         *,
         time: ArrayLike,
         tolerance_hours: float | None = None,
+        max_distance_km: float | None = None,
         lat: ArrayLike,
         lon: ArrayLike,
         level: ArrayLike | None = None,
@@ -517,7 +518,8 @@ class FilterMethods(abc.ABC):
 
         time: The time of each position, in any order. A partial date means the start of its period.
         tolerance_hours: The largest distance to a matched step. Default: half the dataset's
-            spacing.
+            spacing; 6 for a swath.
+        max_distance_km: For a swath: the largest distance to a matched pixel. Default: 25.
         lat: The latitudes; see the limits.
         lon: The longitude of each.
         level: The level of each, or one for all. Default: all levels.
@@ -530,6 +532,7 @@ class FilterMethods(abc.ABC):
         parameters: dict[str, Any] = {
             "time": pack_positions(time),
             "tolerance_hours": tolerance_hours,
+            "max_distance_km": max_distance_km,
             "lat": pack_positions(lat),
             "lon": pack_positions(lon),
             "level": pack_positions(level),

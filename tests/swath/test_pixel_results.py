@@ -9,6 +9,7 @@ from matplotlib.path import Path
 import nearcut
 from harness.testing.swaths import assert_binned, make_binning_query, select_pixels
 
+NAMES = ["sst", "quality_level"]
 CLEAR_SKY = {"name": "mask", "keep": "quality_level >= 4"}
 # It crosses the antimeridian and the edges of tiles.
 OUTER_RING = [[130, -60], [230, -35], [215, 70], [170, 20], [140, 55], [130, -60]]
@@ -33,7 +34,7 @@ def test_result_lists_pixels_in_the_order_of_their_granules(cluster, orbits):
 
 def test_result_has_the_pixels_that_the_box_and_the_masks_keep(cluster, orbits):
     box = {"lat": [-50, 33.3], "lon": [100, -120], "time": ["2020-01-02", "2020-01-02"]}
-    query = {"dataset": orbits.name, "box": box, "filters": [CLEAR_SKY]}
+    query = {"dataset": orbits.name, "variables": NAMES, "box": box, "filters": [CLEAR_SKY]}
     pixels = orbits.pixels
     is_kept = (pixels["lat"] >= -50) & (pixels["lat"] <= 33.3) & (pixels["quality_level"] >= 4)
     is_kept &= ((pixels["lon"] - 100) % 360 <= 140) & (pixels["time"] >= 1577923200)

@@ -12,6 +12,7 @@
 #include "filters/select/point_sampler.h"
 #include "filters/select/position_arrays.h"
 #include "filters/select/stencil_sampler.h"
+#include "filters/swath/match_pixels.h"
 #include "filters/time/time_axis.h"
 #include "grid/axis_factory.h"
 #include "grid/axis_kind.h"
@@ -22,6 +23,21 @@ namespace {
 constexpr std::size_t kMaxPointCount = 100000;
 constexpr std::int64_t kMaxWindowSize = 99;
 constexpr FilterTraits kTraits = {.selects_positions = true};
+
+Status check_position_count(std::string_view filter_name, const std::vector<double>& lat,
+                            const std::vector<double>& lon) {
+  if (lat.size() != lon.size() || lat.empty() || lat.size() > kMaxPointCount) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "filter '{}': 'lat' has {} elements and 'lon' has {}; expected the same "
+        "number, from 1 to {}{}",
+        filter_name, lat.size(), lon.size(), kMaxPointCount,
+        lat.size() > kMaxPointCount
+            ? "; a client divides more among several queries if it downloads the result"
+            : "");
+  }
+  return {};
+}
 
 /// The cells of positions, and their centres. A position without a cell keeps its coordinates.
 struct PointMatches {
@@ -68,16 +84,7 @@ Result<PointMatches> find_nearest_cells(const Grid& grid, std::string_view filte
                                         const std::vector<double>& lat,
                                         const std::vector<double>& lon, bool allows_empty = false) {
   NEARCUT_RETURN_IF_ERROR(check_horizontal_cells(grid, filter_name));
-  if (lat.size() != lon.size() || lat.empty() || lat.size() > kMaxPointCount) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        "filter '{}': 'lat' has {} elements and 'lon' has {}; expected the same "
-        "number, from 1 to {}{}",
-        filter_name, lat.size(), lon.size(), kMaxPointCount,
-        lat.size() > kMaxPointCount
-            ? "; a client divides more among several queries if it downloads the result"
-            : "");
-  }
+  NEARCUT_RETURN_IF_ERROR(check_position_count(filter_name, lat, lon));
   for (std::size_t point = 0; point < lat.size(); ++point) {
     NEARCUT_RETURN_IF_ERROR(check_position(lat[point], lon[point]));
   }
@@ -166,6 +173,7 @@ struct MatchupParameters {
   bool allows_empty = false;
   /// The dates can be read only in the calendar of the dataset.
   JsonObjectReader reader;
+  std::optional<double> max_distance_km;
 
   [[nodiscard]] std::string_view get_name() const { return is_track ? "track" : "points"; }
 };
@@ -196,19 +204,26 @@ std::vector<Stencil> find_horizontal_stencils(const MatchupParameters& parameter
   return stencils;
 }
 
+Result<std::vector<double>> read_track_times(const MatchupParameters& parameters,
+                                             Calendar calendar) {
+  JsonObjectReader reader = parameters.reader;
+  std::vector<double> time_values = read_time_array(reader, "time", calendar);
+  if (const std::size_t count = parameters.positions.lat.size(); time_values.size() != count) {
+    reader.record_error(
+        fmt::format("'time' has {} elements and 'lat' has {}; expected the same number",
+                    time_values.size(), count));
+  }
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  return time_values;
+}
+
 /// Sets the time steps of `stencils`, and returns the times of the positions.
 Result<std::vector<double>> match_times(const MatchupParameters& parameters,
                                         const FilterArguments& arguments,
                                         std::span<Stencil> stencils) {
   const Grid& grid = arguments.input_schema.grid;
-  JsonObjectReader reader = parameters.reader;
-  std::vector<double> time_values = read_time_array(reader, "time", grid.calendar);
-  if (time_values.size() != stencils.size()) {
-    reader.record_error(
-        fmt::format("'time' has {} elements and 'lat' has {}; expected the same number",
-                    time_values.size(), stencils.size()));
-  }
-  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<double> time_values,
+                           read_track_times(parameters, grid.calendar));
   NEARCUT_RETURN_IF_ERROR(check_time_axis(grid, "filter 'track'"));
   const Cadence cadence(arguments);
   std::vector<std::int32_t> steps;
@@ -272,6 +287,10 @@ void add_point_coordinate(const Axis& axis, AxisStencil Stencil::* member, bool 
 
 FilterPlanResult create_matchup_plan(const MatchupParameters& parameters,
                                      const FilterArguments& arguments) {
+  if (parameters.max_distance_km) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'track': 'max_distance_km' applies only to the pixels of a swath");
+  }
   const Grid& grid = arguments.input_schema.grid;
   const auto& [lat, lon] = parameters.positions;
   NormalForm& form = arguments.normal_form;
@@ -353,6 +372,21 @@ std::vector<double> read_levels(JsonObjectReader& reader, std::size_t position_c
   return levels;
 }
 
+Result<LogicalFilter> make_pixel_track(const std::shared_ptr<const MatchupParameters>& parameters) {
+  if (parameters->is_linear || !parameters->statistics.empty() || !parameters->levels.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'track' takes the nearest pixel of a swath, so it has no 'window', "
+                      "'level' or other 'method'; for those, put 'regrid' before it");
+  }
+  const auto& [lat, lon] = parameters->positions;
+  NEARCUT_RETURN_IF_ERROR(check_position_count(parameters->get_name(), lat, lon));
+  return make_pixel_match_filter(
+      {lat, lon,
+       [parameters](Calendar calendar) { return read_track_times(*parameters, calendar); },
+       parameters->tolerance_hours.value_or(kDefaultMatchHours),
+       parameters->max_distance_km.value_or(kDefaultMatchKilometres)});
+}
+
 LogicalFilter parse_matchups(bool is_track, JsonObjectReader& reader) {
   if (is_track && reader.find_member("time") == nullptr) {
     reader.record_error("'time' is required");
@@ -361,6 +395,8 @@ LogicalFilter parse_matchups(bool is_track, JsonObjectReader& reader) {
   std::vector<double> levels = read_levels(reader, positions.lat.size());
   const auto tolerance_hours =
       is_track ? reader.get_in_range<double>("tolerance_hours", 0, 1e9) : std::nullopt;
+  const auto max_distance_km =
+      is_track ? reader.get_in_range<double>("max_distance_km", 0, 1e5) : std::nullopt;
   const bool is_linear = reader.get_choice("method", {"nearest", "linear"}) == "linear";
   const auto window_size = reader.get_in_range<std::int64_t>("window", 1, kMaxWindowSize);
   std::vector<Statistic> statistics;
@@ -378,12 +414,21 @@ LogicalFilter parse_matchups(bool is_track, JsonObjectReader& reader) {
   FilterTraits traits = kTraits;
   traits.averages_values = is_linear || std::ranges::any_of(statistics, &Statistic::is_average);
   traits.combines_cells = is_linear || window_size.has_value();
-  return make_logical_filter(
-      {traits},
+  const auto parameters = std::make_shared<const MatchupParameters>(
       MatchupParameters{is_track, std::move(positions), std::move(levels), tolerance_hours,
                         is_linear, static_cast<std::int32_t>(window_size.value_or(1)),
-                        std::move(statistics), allows_empty, reader},
-      create_matchup_plan, bind_matchups);
+                        std::move(statistics), allows_empty, reader, max_distance_km});
+  LogicalFilter filter{
+      .traits = traits,
+      .bind_columns = [parameters](Schema& schema) { return bind_matchups(*parameters, schema); },
+      .create_plan =
+          [parameters](const FilterArguments& arguments) {
+            return create_matchup_plan(*parameters, arguments);
+          }};
+  if (is_track) {
+    filter.make_pixel_filter = std::bind_front(make_pixel_track, parameters);
+  }
+  return filter;
 }
 
 }  // namespace

@@ -300,10 +300,10 @@ FilterPlanResult create_match_plan(const MatchParameters& parameters,
   Schema schema = arguments.input_schema;
   Matching matching{
       .scope = schema.pixel_scope,
-      .tolerance_seconds = *parameters.tolerance_hours * kSecondsPerHour,
-      .max_distance_km = *parameters.max_distance_km,
-      .lat_radius = *parameters.max_distance_km / kEarthRadiusKilometres / kRadiansPerDegree +
-                    kMarginDegrees};
+      .tolerance_seconds = parameters.tolerance_hours * kSecondsPerHour,
+      .max_distance_km = parameters.max_distance_km,
+      .lat_radius =
+          parameters.max_distance_km / kEarthRadiusKilometres / kRadiansPerDegree + kMarginDegrees};
   NEARCUT_RETURN_IF_ERROR(bind_columns(schema, matching));
   NEARCUT_ASSIGN_OR_RETURN(std::vector<double> times, parameters.read_times(schema.grid.calendar));
   for (std::size_t index = 0; index < times.size(); ++index) {
@@ -325,12 +325,7 @@ FilterPlanResult create_match_plan(const MatchParameters& parameters,
 
 }  // namespace
 
-Result<LogicalFilter> make_pixel_match_filter(MatchParameters parameters) {
-  if (!parameters.tolerance_hours || !parameters.max_distance_km) {
-    return make_error(ErrorCode::invalid_argument,
-                      "filter 'track' matches positions with the pixels of a swath, so it needs "
-                      "both 'max_distance_km' and 'tolerance_hours'");
-  }
+LogicalFilter make_pixel_match_filter(MatchParameters parameters) {
   return make_logical_filter(
       {.traits = {.selects_positions = true}, .referenced_names = list_position_names()},
       std::move(parameters), create_match_plan, [](const MatchParameters&, Schema& schema) {

@@ -132,6 +132,7 @@ export const BUILTIN_FILTERS = {
   track: {
     time: { type: "names", hint: "2020-01-01T06:00, …", isWide: true },
     tolerance_hours: { type: "number", isAdvanced: true },
+    max_distance_km: { type: "number", isAdvanced: true },
     lat: { type: "numbers", hint: "1, 2, …" },
     lon: { type: "numbers", hint: "1, 2, …" },
     level: { type: "numbers", hint: "1, 2, …", isAdvanced: true },
