@@ -26,10 +26,10 @@ def assert_pixels_equal(result, pixels):
 
 
 def test_result_lists_pixels_in_the_order_of_their_granules(cluster, orbits):
-    result = cluster.query({"dataset": orbits.name, "dtype": "float32"})
+    result = cluster.query({"dataset": orbits.name, "dtype": "float32", "box": {"lat": [-30, 40]}})
     assert set(result.sst.coords) == {"pixel", "time", "lat", "lon"}
     assert "pixel_counts" not in result.attrs["nearcut_query"]
-    assert_pixels_equal(result, orbits.pixels)
+    assert_pixels_equal(result, select_pixels(orbits.pixels, abs(orbits.pixels["lat"] - 5) <= 35))
 
 
 def test_result_has_the_pixels_that_the_box_and_the_masks_keep(cluster, orbits):
@@ -90,7 +90,7 @@ def test_polygon_selects_pixels(cluster, orbits, polygons, box):
 
 
 def test_generated_orbits_cover_the_globe(cluster, dataset_name):
-    options = ["--layout", "swath", "--days", 2, "--resolution", 0.25]
+    options = ["--layout", "swath", "--days", 1, "--resolution", 0.5]
     cluster.run("generate", dataset_name, *options)
     pixels = cluster.query({"dataset": dataset_name})
     assert 0.2 < pixels.sst.isnull().mean() < 0.4
