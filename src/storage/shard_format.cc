@@ -19,7 +19,7 @@ constexpr std::uint64_t kMagic = 0x004452414853434e;
 constexpr std::size_t kPrefixBytes = 24;
 /// Covers the descriptor and the other fields before the records.
 constexpr std::size_t kMaxDescriptorBytes = 512;
-/// The only geometry of this release. Ragged segments will have another, and their own fields.
+/// The only geometry of this release. Another would have its own fields.
 constexpr std::uint8_t kGridGeometry = 0;
 
 /// An element of the Zarr index, with which a shard of version 1 ends.
