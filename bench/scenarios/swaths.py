@@ -63,8 +63,8 @@ def write_granules(
     paths: list[Path] = []
     while sum(path.stat().st_size for path in paths) < byte_count:
         numbers = range(len(paths), len(paths) + CORE_COUNT)
-        options = {"directory": directory, "seed": seed}
-        paths += workers.gather(workers.map(write_numbered_granule, numbers, **options))
+        futures = workers.map(write_numbered_granule, numbers, directory=directory, seed=seed)
+        paths += workers.gather(futures)
     count = DAY_SECONDS // GRANULE_SECONDS
     return [paths[first : first + count] for first in range(0, len(paths), count)]
 
@@ -142,13 +142,14 @@ def measure_swaths(
     }
     seconds: dict[str, list[float]] = {name: [] for name in contenders}
     results = {}
-    start_cpu_seconds = cluster.get_cpu_seconds()
+    cpu_seconds = 0.0
     for name in [*contenders] * RUN_COUNT:
-        start_time = time.perf_counter()
+        start_cpu_seconds, start_time = cluster.get_cpu_seconds(), time.perf_counter()
         results[name] = contenders[name]()
         seconds[name].append(time.perf_counter() - start_time)
+        if name == "nearcut":
+            cpu_seconds += (cluster.get_cpu_seconds() - start_cpu_seconds) / RUN_COUNT
         log_progress(f"{name}: {seconds[name][-1]:.2f} s")
-    cpu_seconds = (cluster.get_cpu_seconds() - start_cpu_seconds) / RUN_COUNT
     verify_results(cluster, results["numpy"], results["pyresample"])
     medians = {name: statistics.median(runs) for name, runs in seconds.items()}
     return {
