@@ -12,6 +12,7 @@ bool PartitionSlots::renew_lease(const JobLease& lease, std::string slot_gateway
   });
   Job& job = jobs_[lease];
   job.expiry_time = now + kLeaseDuration;
+  job.is_local = slot_gateway_id.empty();
   job.slot_gateway_id = std::move(slot_gateway_id);
   return std::exchange(job.has_ended_partition, false) || job.running_count > 0;
 }
@@ -60,14 +61,13 @@ bool PartitionSlots::try_acquire_slot(const JobLease& lease, std::int64_t spare_
   std::int64_t used_count = 0;
   std::int64_t user_count = 0;
   for (const auto& [other, job] : jobs_) {
-    const auto count =
-        std::max<std::int64_t>(job.running_count - (job.slot_gateway_id.empty() ? 1 : 0), 0);
+    const auto count = std::max<std::int64_t>(job.running_count - (job.is_local ? 1 : 0), 0);
     used_count += count;
     user_count += other.key.user_name == lease.key.user_name ? count : 0;
   }
   Job& job = jobs_[lease];
   const bool has_slot =
-      (job.slot_gateway_id.empty() && job.running_count == 0) ||
+      (job.is_local && job.running_count == 0) ||
       (used_count < spare_slot_count && (is_user_unlimited || 2 * user_count < spare_slot_count));
   job.running_count += has_slot ? 1 : 0;
   return has_slot;

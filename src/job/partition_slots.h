@@ -62,6 +62,7 @@ class PartitionSlots {
     Time expiry_time;
     Activity activity;
     std::string slot_gateway_id;
+    bool is_local = false;
     bool has_ended_partition = false;
     std::int64_t running_count = 0;
     std::int64_t client_bound_count = 0;

@@ -1,6 +1,7 @@
 """Named inputs and coordinates through the Python client and the command line."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pandas as pd
@@ -8,6 +9,7 @@ import pytest
 import xarray as xr
 
 import nearcut
+from harness.cluster import start_cluster
 from harness.reference import assert_bit_identical
 from harness.testing.analysis import ingest_random_values, ingest_values
 
@@ -364,3 +366,87 @@ def test_ambiguous_series_file_is_refused(cluster, sst, tmp_path, text, message)
 
     assert process.returncode != 0
     assert message in process.stderr
+
+
+@pytest.mark.parametrize(
+    "append_filters",
+    [
+        lambda query: query.gradient(),
+        lambda query: query.regrid(9, method="bilinear").reduce_time(group_by="month"),
+        lambda query: query.rolling_mean(5).stride(time=7, lon=3),
+        lambda query: query.points(lat=[-30, 5, 30], lon=[359, 100, 1]),
+        lambda query: query.anomaly().reduce_space(),
+        lambda query: query.reduce_time("p90"),
+    ],
+    ids=["halo", "regrid", "windows", "points", "baseline", "percentile"],
+)
+def test_join_serves_the_regions_that_later_filters_request(
+    cluster, sst, tmp_path, append_filters, dataset_name
+):
+    """The input's longitudes start at -178, so regions wrap in both axes at other cells."""
+    other = ingest_random_values(cluster, tmp_path, 4, DAYS, LAT, LON - 180)
+    normal = other.select().reduce_time(group_by="calendar_day").save_dataset(dataset_name)
+    query = sst.select().with_inputs(other=other.select(), normal=normal)
+    query = query.derive("sst", "sst - other:sst + normal:sst_mean + lon")
+
+    result = append_filters(query).to_xarray()
+
+    saved = query.save_dataset(f"{dataset_name}_joined").select().astype("float64")
+    expected = append_filters(saved).to_xarray()
+    for name, values in expected.data_vars.items():
+        np.testing.assert_allclose(result[name].astype("f8"), values.astype("f8"), 1e-11, 1e-9)
+
+
+def test_levels_and_integers_of_an_input(cluster, client, tmp_path, dataset_name):
+    axes = {
+        "time": DATES[:40],
+        "depth": ("depth", [5.0, 50, 500], {"units": "m", "positive": "down"}),
+        "lat": ("lat", LAT, {"units": "degrees_north"}),
+        "lon": ("lon", LON, {"units": "degrees_east"}),
+    }
+    generator, shape = np.random.default_rng(5), (40, 3, LAT.size, LON.size)
+    variables = {
+        "heat": generator.normal(size=shape),
+        "basin": generator.integers(0, 4, shape, "i1"),
+    }
+    source = xr.Dataset({name: (tuple(axes), values) for name, values in variables.items()}, axes)
+    source.to_netcdf(tmp_path / "model.nc")
+    cluster.run("ingest", dataset_name, tmp_path / "model.nc")
+    model = client.dataset(dataset_name)
+    query = model.select("heat", level=(50, 500)).with_inputs(
+        stored=model,
+        surface=model.select("heat", level=5).reduce_levels("max"),
+        counts=model.select("heat").mask("heat > 0").reduce_space("count"),
+        profile=pd.Series([3.0, 2, 1], pd.Index([500, 50, 5], name="depth")),
+    )
+
+    result = query.derive(
+        "heat",
+        "(stored:basin & 1) + surface:heat_max + counts:heat_count % 7 + profile:values * level",
+    ).to_xarray()
+
+    deep = source.isel(depth=[1, 2])
+    counts = (deep.heat > 0).sum(["lat", "lon"])
+    expected = (deep.basin & 1) + source.heat[:, 0].drop_vars("depth") + counts % 7
+    expected += xr.DataArray([100.0, 1500], dims="depth")
+    np.testing.assert_allclose(result.heat, expected, 1e-13)
+
+
+def test_largest_table_reaches_the_smallest_nodes_of_concurrent_queries():
+    with start_cluster(3, 2, memory="128MiB") as cluster:
+        cluster.run("generate", "sst", "--days", 16, "--resolution", 0.25)
+        sst = nearcut.connect(cluster.config_path).dataset("sst")
+
+        def run_query(offset):
+            query = sst.select("sst", lat=(-45, 45)).with_inputs(
+                mean=sst.select("sst").reduce_time()
+            )
+            query = query.derive("sst", f"sst - mean:sst_mean + {offset}").reduce_time()
+            assert list_modes(query) == {"mean": "broadcast"}
+            return query.astype("float64").to_xarray().sst_mean
+
+        with ThreadPoolExecutor(4) as executor:
+            for offset, result in enumerate(executor.map(run_query, range(4))):
+                assert float(abs(result - offset).max()) < 1e-9
+
+        cluster.assert_peak_memory_within(128 << 20)

@@ -42,9 +42,10 @@ bool is_recomputed_along_time(const Grid& stream, const PlannedInput& input) {
 /// Removes the boundaries in time at which new tasks would spend too much on the input.
 void remove_costly_boundaries(const PlannedInput& input, std::uint64_t query_bytes,
                               Schema& schema) {
-  // A task that spans several runs reads the query's own data from other nodes.
-  constexpr double kMaxRunShare = 2;
-  constexpr double kMaxSegmentShare = 0.25;
+  // The repeated input as a share of the query's bytes. A task that spans several runs reads the
+  // query's own data from other nodes, which costs about as much (journal/design/named-inputs.md).
+  constexpr double kMaxRunShare = 0.4;
+  constexpr double kMaxSegmentShare = 0.1;
   double input_bytes = 0;
   for (const QueryPlan* plan : list_task_plans(*input.plan)) {
     input_bytes += static_cast<double>(plan->selected_bytes);
