@@ -11,6 +11,7 @@ namespace nearcut {
 namespace {
 
 constexpr std::string_view kMean = R"({"name": "reduce_time"})";
+constexpr std::string_view kAreaMean = R"({"name": "reduce_space"})";
 constexpr std::string_view kClimatology = R"({"name": "reduce_time", "group_by": "month"})";
 
 std::shared_ptr<const QueryPlan> plan_with_input(const PlanCatalog& catalog, std::string_view input,
@@ -84,14 +85,17 @@ TEST(NamedInputTest, WorkStaysWithinItsDeclaredMemoryAtEveryCut) {
 
 TEST(NamedInputTest, TasksComputeALargeReducedInputAboutOnce) {
   const PlanCatalog catalog = make_catalog(3653, 0.05, std::nullopt);
-  for (const std::string_view reducer : {kMean, kClimatology}) {
-    const auto plan = plan_with_input(
-        catalog, fmt::format(R"("filters": [{}])", reducer),
-        fmt::format(R"({{"name": "mask", "keep": "sst > x:sst_mean"}}, {})", kMean));
+  for (const std::string_view input_reducer : {kMean, kClimatology}) {
+    for (const std::string_view reducer : {kMean, kAreaMean}) {
+      const auto plan = plan_with_input(
+          catalog, fmt::format(R"("filters": [{}])", input_reducer),
+          fmt::format(R"({{"name": "mask", "keep": "sst > x:sst_mean"}}, {})", reducer));
 
-    EXPECT_EQ(plan->inputs.front()->mode, InputMode::in_tasks);
-    // Tiles that are smaller than a chunk read it several times.
-    EXPECT_LE(count_input_reads(*plan), reducer == kMean ? 1.01 : 4) << reducer;
+      EXPECT_EQ(plan->inputs.front()->mode, InputMode::in_tasks);
+      // Tiles that are smaller than a chunk read it several times.
+      EXPECT_LE(count_input_reads(*plan), input_reducer == kMean ? 1.01 : 4)
+          << input_reducer << reducer;
+    }
   }
 }
 
