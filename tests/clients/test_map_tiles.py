@@ -108,8 +108,8 @@ def test_default_range_is_that_of_the_legend_in_every_tile(gateway, small_source
 def test_saved_anomalies_have_diverging_colors_and_are_selected_by_month(
     client, gateway, small_source, dataset_name
 ):
-    query = client.dataset("tiles.small").select("sst").derive("d", "sst - 285")
-    expected = query.select("d").reduce_time("mean", group_by="month")
+    query = client.dataset("tiles.small").select("d").derive("d", "sst - 285")
+    expected = query.reduce_time("mean", group_by="month")
     expected.save_dataset(dataset_name)
     field = expected.to_xarray().d_mean.sel(month=2)
 
