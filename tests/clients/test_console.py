@@ -170,6 +170,22 @@ def test_one_cell_gives_a_series_and_several_steps_give_a_slider(
     browser.save_screenshot("series")
 
 
+def test_named_input_is_part_of_the_query_its_link_and_its_python_text(
+    browser, cluster, gateway, tiled_dataset, monkeypatch
+):
+    browser.open_page(gateway, f"datasets/{tiled_dataset}")
+    add_filter(browser, "mask", keep="index:values > 0")
+    browser.wait_for_text("index", ESTIMATE)
+    fill_fields(browser, inputs='{"index": {"month": [1, 2], "values": [null, 1]}}')
+    browser.find_element("button.primary:enabled:not(.sign-in *)")
+
+    browser.driver.refresh()
+
+    browser.wait_for_text("with_inputs", "pre")
+    has_values = run_python_text(browser, cluster, monkeypatch).sst.notnull().any(["lat", "lon"])
+    assert has_values.values.tolist() == [False] * 31 + [True] * 9
+
+
 def test_query_survives_a_reload_and_its_result_is_saved(
     browser, cluster, gateway, tiled_dataset, tmp_path, monkeypatch
 ):

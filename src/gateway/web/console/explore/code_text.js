@@ -42,10 +42,11 @@ function formatFilterCall({ name, ...parameters }) {
   return formatCall(name, variadicEntry?.[1] ?? [], keywordEntries);
 }
 
-export function formatPythonProgram({ dataset, variables, box, filters }) {
+export function formatPythonProgram({ dataset, variables, box, inputs, filters }) {
   const calls = [
     `client${formatCall("dataset", [dataset])}`,
     formatCall("select", variables, Object.entries(box)),
+    ...(inputs ? [`.with_inputs(**${formatPythonValue(inputs)})`] : []),
     ...filters.map(formatFilterCall),
   ];
   return `import nearcut

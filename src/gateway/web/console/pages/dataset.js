@@ -13,6 +13,7 @@ import { createElement } from "../dom.js";
 import { createChainBuilder } from "../explore/chain_builder.js";
 import { createCodePanel } from "../explore/code_panel.js";
 import { createEstimate, findRefusalReason } from "../explore/estimate.js";
+import { createInputForm } from "../explore/input_form.js";
 import { openPageLink } from "../explore/page_link.js";
 import { createPreview, fetchMapAxes } from "../explore/preview.js";
 import { createRunPanel } from "../explore/run_panel.js";
@@ -56,6 +57,7 @@ function createQueryEditor(dataset, axes, pageSignal) {
   const selection = createSelectionForm(boxAxes, variableNames, link.query, updateQuery);
   const defaultFilters = dataset.swath ? [{ name: "regrid", resolution: 0.25 }] : [];
   const chain = createChainBuilder(link.query.filters ?? defaultFilters, updateQuery);
+  const inputForm = createInputForm(link.query.inputs, updateQuery);
   const callbacks = { onSelect: selection.setBounds, onChange: link.update };
   const preview = createPreview(
     { dataset, axes, variableNames, state: link.state, ...callbacks },
@@ -71,7 +73,8 @@ function createQueryEditor(dataset, axes, pageSignal) {
 
   function readQuery() {
     const [variables, box] = [selection.readVariables(), selection.readBox()];
-    return { dataset: dataset.name, variables, box, filters: chain.readFilters() };
+    const [inputs, filters] = [inputForm.readInputs(), chain.readFilters()];
+    return { dataset: dataset.name, variables, box, ...(inputs && { inputs }), filters };
   }
 
   function updateQuery() {
@@ -91,10 +94,11 @@ function createQueryEditor(dataset, axes, pageSignal) {
   }
 
   updateQuery();
+  const forms = [selection.element, chain.element, inputForm.element];
   const estimateCard = createCard(["Estimated cost", runButton], estimate);
   return createBlock(
     "columns",
-    createBlock("stack", selection.element, chain.element, createAttributeCard(dataset)),
+    createBlock("stack", forms, createAttributeCard(dataset)),
     createBlock("stack", preview.element, estimateCard, runPanel.element, codePanel.element),
   );
 }
