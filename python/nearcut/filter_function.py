@@ -1,4 +1,4 @@
-"""Python functions as filters; see docs/guide/python-filters.md."""
+"""Python functions as filters; see docs/reference/python-filters.md."""
 
 import base64
 import contextlib

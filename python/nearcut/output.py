@@ -18,6 +18,7 @@ from nearcut.config import PathLike
 from nearcut.description import ResultDescription
 from nearcut.errors import InvalidQueryError
 from nearcut.frames import ResultBuffer
+from nearcut.position_batches import BatchedResult
 from nearcut.stream import ResultStream, delegate_writes
 
 SYNC_INTERVAL_SECONDS = 0.03
@@ -134,7 +135,9 @@ def commit_output(staged_path: Path, path: Path) -> None:
     sync_path(path.parent)
 
 
-def write_output(stream: ResultStream, path: PathLike, writer_type: type[OutputWriter]) -> None:
+def write_output(
+    stream: ResultStream | BatchedResult, path: PathLike, writer_type: type[OutputWriter]
+) -> None:
     path = Path(path).expanduser().resolve()
     check_replaceable(path, writer_type.is_directory)
     with tempfile.TemporaryDirectory(".tmp", f"{path.name}.", path.parent) as directory:

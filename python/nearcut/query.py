@@ -22,6 +22,7 @@ from nearcut.filter_methods import FilterMethods
 from nearcut.job import Job, submit_job
 from nearcut.named_inputs import convert_input
 from nearcut.output import OutputWriter, write_output
+from nearcut.position_batches import BatchedResult, divide_query
 from nearcut.progress import ProgressOption, open_progress_callback
 from nearcut.query_values import convert_to_json, omit_absent_values
 from nearcut.stream import ProgressCallback, QueryRun, ResultStream
@@ -228,12 +229,16 @@ class Query(FilterMethods):
     @contextlib.contextmanager
     def _open_stream(
         self, progress: ProgressOption, connections: int | None
-    ) -> Iterator[ResultStream]:
-        with (
-            open_progress_callback(progress) as callback,
-            self.stream(progress=callback, connections=connections) as stream,
-        ):
-            yield stream
+    ) -> Iterator[ResultStream | BatchedResult]:
+        def open_batch(document: JsonObject) -> ResultStream:
+            return Query(self._connection, document).stream(connections=connections)
+
+        with open_progress_callback(progress) as callback:
+            if batched_result := divide_query(self._document, open_batch, callback):
+                yield batched_result
+            else:
+                with self.stream(progress=callback, connections=connections) as stream:
+                    yield stream
 
     def _write_output(
         self,

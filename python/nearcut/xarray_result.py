@@ -9,6 +9,7 @@ import xarray as xr
 
 from nearcut.description import ResultVariable
 from nearcut.errors import JsonObject
+from nearcut.position_batches import BatchedResult
 from nearcut.stream import ResultStream
 
 NON_ISO_EPOCH_PATTERN = re.compile(r"since(?! +[-+]?\d+(?:[-T]| \d| *$))")
@@ -62,7 +63,7 @@ def decode_dataset(
     return dataset
 
 
-def load_result(stream: ResultStream, **decode_options: Any) -> xr.Dataset:
+def load_result(stream: ResultStream | BatchedResult, **decode_options: Any) -> xr.Dataset:
     description = stream.read_description()
     arrays = {item.name: np.empty(description.shape, item.dtype) for item in description.variables}
     for buffer in stream:

@@ -1,5 +1,6 @@
 """Interpolation, windows and levels of `points` and `track`, against SciPy and NumPy."""
 
+import uuid
 import warnings
 
 import numpy as np
@@ -48,9 +49,10 @@ def file(cluster, tmp_path_factory):
     packing = {"dtype": "int16", "scale_factor": 0.01, "add_offset": 290.0, "_FillValue": -9999}
     path = tmp_path_factory.mktemp("matchups") / "source.nc"
     dataset.to_netcdf(path, encoding={"a": packing})
-    for index, segment_shape in enumerate(SEGMENT_SHAPES):
-        cluster.run("ingest", f"matchups_{index}", path, "--segment-shape", segment_shape)
-    return xr.load_dataset(path)
+    names = [f"matchups_{uuid.uuid4().hex[:12]}" for _ in SEGMENT_SHAPES]
+    for name, segment_shape in zip(names, SEGMENT_SHAPES, strict=True):
+        cluster.run("ingest", name, path, "--segment-shape", segment_shape)
+    return xr.load_dataset(path).assign_attrs(datasets=names)
 
 
 def draw_positions(generator, count):
@@ -122,7 +124,7 @@ def test_random_matchups_equal_the_reference(client, file, seed):
 
     queries = [
         sample_positions(dataset.select("a", "b").astype("float64"), positions, **parameters)
-        for dataset in (client.dataset(f"matchups_{index}") for index in range(len(SEGMENT_SHAPES)))
+        for dataset in map(client.dataset, file.datasets)
     ]
     result, *other_results = (query.to_xarray() for query in queries)
 
@@ -143,7 +145,7 @@ def test_random_matchups_equal_the_reference(client, file, seed):
 
 
 def test_coordinates_are_the_position_if_interpolated_and_else_the_cell(client, file):
-    query = client.dataset("matchups_0").select("a")
+    query = client.dataset(file.datasets[0]).select("a")
     position = {"time": ["2020-01-02T06:00"], "level": 800, "lat": [0.1], "lon": [-3]}
 
     linear = query.track(**position, method="linear").to_dataframe().iloc[0]
@@ -156,7 +158,7 @@ def test_coordinates_are_the_position_if_interpolated_and_else_the_cell(client, 
 
 def test_position_at_a_centre_needs_no_valid_neighbour(client, file):
     coast = file.a.isel(time=-1, level=-1, lat=14, lon=slice(20, 30))
-    query = client.dataset("matchups_0").select("a").astype("float64")
+    query = client.dataset(file.datasets[0]).select("a").astype("float64")
 
     result = query.track(
         time=[coast.time.values] * 10,
@@ -189,7 +191,7 @@ def test_stencils_end_at_the_box_and_at_absent_steps(client, file, cluster, data
 def test_track_keeps_every_bit_of_an_int64(client, file):
     track = {"time": ["2020-01-02", "2030"], "lat": [AXES["lat"][3]] * 2, "lon": [7.5] * 2}
 
-    query = client.dataset("matchups_0").select("code").track(**track, level=700)
+    query = client.dataset(file.datasets[0]).select("code").track(**track, level=700)
 
     codes = query.to_xarray(mask_and_scale=False).code
     assert list(codes.values) == [file.code[1, 1, 3, 1].item(), codes.attrs["_FillValue"]]
@@ -209,13 +211,15 @@ def test_track_keeps_every_bit_of_an_int64(client, file):
 )
 def test_invalid_parameters_name_the_cause(client, file, parameters, message):
     with pytest.raises(nearcut.InvalidQueryError, match=message):
-        client.dataset("matchups_0").select("a").points(lat=[0], lon=[0], **parameters).explain()
+        client.dataset(file.datasets[0]).select("a").points(
+            lat=[0], lon=[0], **parameters
+        ).explain()
 
 
 @pytest.mark.parametrize("times", [{}, {"time": np.zeros(2)}])
 @pytest.mark.parametrize("method", ["nearest", "linear"])
 def test_allow_empty_gives_missing_values(client, file, times, method):
-    query = client.dataset("matchups_0").select("a")
+    query = client.dataset(file.datasets[0]).select("a")
     positions = times | {"lat": [80, 81], "lon": [0, 0]}
 
     result = sample_positions(query, positions, method=method, allow_empty=True).to_xarray()

@@ -5,6 +5,7 @@ import math
 import os
 import subprocess
 import sys
+import uuid
 
 import numpy as np
 import pytest
@@ -50,8 +51,10 @@ def ocean(cluster, tmp_path_factory):
         },
     )
     file.to_netcdf(path := tmp_path_factory.mktemp("ocean") / "ocean.nc")
-    cluster.run("ingest", "python_ocean", path, "--segment-shape", "4,4,12")
-    dataset = nearcut.connect(cluster.config_path).dataset("python_ocean")
+    cluster.run(
+        "ingest", name := f"ocean_{uuid.uuid4().hex[:12]}", path, "--segment-shape", "4,4,12"
+    )
+    dataset = nearcut.connect(cluster.config_path).dataset(name)
     return dataset.select().astype("float64"), file.astype(np.float64)
 
 
@@ -311,7 +314,10 @@ def test_invalid_use_names_the_cause(source, ocean, client):
         (source.select().apply(find_peak_day, limit=1), "limit"),
         (source.select().points(lat=[0], lon=[9]).apply(use_position), "coordinate 'lat'"),
         (ocean[0].apply(find_peak_day), "2 variables are selected"),
-        (client.dataset("python_ocean").select("salinity").apply(use_position), "calls its input"),
+        (
+            client.dataset(ocean[0].to_dict()["dataset"]).select("salinity").apply(use_position),
+            "calls its input",
+        ),
     ]:
         with pytest.raises(nearcut.InvalidQueryError, match=message):
             query.explain()
