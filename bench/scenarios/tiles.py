@@ -1,14 +1,16 @@
 """Map tiles of a masked day, as an ordinary user with the six connections of a browser.
 
 Each day's global view, which is the 16 tiles of zoom level 2 with fitted colour limits, starts
-without page cache. Then come single tiles of the last day at random positions: each for the first
-time, and again with other colour limits. Three tiles of each zoom level are compared with NumPy.
+without page cache. A second gateway then shows it from the partial store. Then come single tiles of
+the last day at random positions: each once, and again with other colour limits. Three tiles of each
+zoom level are compared with NumPy.
 """
 
 import argparse
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 
@@ -71,14 +73,13 @@ def verify_tile(client: nearcut.Client, date: str, tile: Tile, actual: np.ndarra
 def measure_zoom_level(
     gateway: GatewayClient, client: nearcut.Client, date: str, tiles: list[Tile]
 ) -> JsonObject:
+    """A tile that was drawn before, or came with the global view, also counts as `first`."""
     milliseconds: dict[str, list[float]] = {"first": [], "repeated": []}
     for index, tile in enumerate(tiles):
-        # Other spacing makes the query new to the gateway, as few tiles of a coarse level would be.
-        mask = MASK.replace(" ", " " * (index + 2), 1)
         for name, limits in {"first": LIMITS, "repeated": (280, 300)}.items():
             start_time = time.perf_counter()
             actual = fetch_tile(
-                gateway, f"sst/sst/{date}", tile, mask=mask, range=f"{limits[0]},{limits[1]}"
+                gateway, f"sst/sst/{date}", tile, mask=MASK, range=f"{limits[0]},{limits[1]}"
             )
             milliseconds[name].append(1000 * (time.perf_counter() - start_time))
             if name == "first" and index >= len(tiles) - VERIFIED_TILE_COUNT:
@@ -97,12 +98,15 @@ def main() -> None:
         nearcut.connect(cluster.config_path) as client,
     ):
         generate_dataset(cluster, arguments.days, arguments.seed, resolution=0.01)
-        gateway = add_user(cluster, "viewer")[0]
+        gateway, other_gateway, _ = add_user(cluster, "viewer")
         dates = [str(np.datetime64(FIRST_DATE) + day) for day in range(arguments.days)]
         cold_seconds = []
         for date in dates:
             evict_page_cache(list_shard_files(cluster))
-            cold_seconds.append(measure_seconds(lambda: fetch_global_view(gateway, date)))  # noqa: B023
+            cold_seconds.append(measure_seconds(partial(fetch_global_view, gateway, date)))
+        reused_seconds = [
+            measure_seconds(partial(fetch_global_view, other_gateway, date)) for date in dates
+        ]
         log_progress(f"Cold global views: {cold_seconds} s")
         levels = {}
         for zoom in RESOLUTIONS:
@@ -114,7 +118,14 @@ def main() -> None:
         f"{name}_p99_ms": max(level[f"{name}_ms"][1] for level in levels.values())
         for name in ("first", "repeated")
     }
-    print_figures({"cold_view_seconds": cold_seconds, "p50_and_p99": levels} | worst_figures)
+    print_figures(
+        {
+            "cold_view_seconds": cold_seconds,
+            "second_gateway_seconds": reused_seconds,
+            "p50_and_p99": levels,
+        }
+        | worst_figures
+    )
 
 
 if __name__ == "__main__":

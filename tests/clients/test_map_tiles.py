@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from harness.cluster import start_cluster
+from harness.cluster import start_cluster, wait_until
 from harness.gateway import add_user, list_gateway_clients
 from harness.testing.gdal import read_raster
 from harness.testing.ingest import decode_sources, make_source, write_netcdf
@@ -62,22 +62,27 @@ def test_pixels_show_their_cells_at_every_zoom(cluster, gateway, dataset_name, t
         assert_tile_shows(actual, compute_pixel_means(field, tile), LIMITS)
 
 
-def test_coarse_zoom_levels_share_the_entries_of_the_partial_store():
-    with start_cluster(2, 1, uses_cache=True) as cluster:
+def test_coarse_tiles_share_one_job_and_other_gateways_use_the_partial_store():
+    with start_cluster(2, 2, uses_cache=True) as cluster:
         cluster.run("generate", "sst", "--days", 1, "--resolution", 0.025)
-        gateway = list_gateway_clients(cluster)[0]
         filters = [{"name": "regrid", "resolution": 0.25}]
         query = {"dataset": "sst", "variables": ["sst"], "filters": filters, "cache": False}
         field = cluster.query(query).sst[0]
+        gateways = add_user(cluster, "ada")
 
-        gateway.request_json("GET", "/tiles/sst/sst/latest/legend.json")
-        for tile in [(0, 0, 0), (2, 3, 1)]:
-            actual = fetch_tile(gateway, "sst/sst/latest", tile, range=RANGE)
-            assert_tile_shows(actual, compute_pixel_means(field, tile), LIMITS)
+        for gateway in gateways:
+            gateway.request_json("GET", "/tiles/sst/sst/latest/legend.json")
+            for tile in [(0, 0, 0), (1, 0, 1), (2, 3, 1)]:
+                actual = fetch_tile(gateway, "sst/sst/latest", tile, range=RANGE)
+                assert_tile_shows(actual, compute_pixel_means(field, tile), LIMITS)
 
-        jobs = gateway.request_json("GET", "/v1/jobs")["jobs"]
-        details = [gateway.request_json("GET", f"/v1/jobs/{job['job_id']}") for job in jobs]
-        assert any(job["statistics"]["cached_bytes"] > 0 for job in details)
+        def list_cached_bytes():
+            jobs = gateway.request_json("GET", "/v1/jobs")["jobs"]
+            details = [gateway.request_json("GET", f"/v1/jobs/{job['job_id']}") for job in jobs]
+            sizes = [(job.get("statistics") or {}).get("cached_bytes", 0) for job in details]
+            return any(sizes) and sizes
+
+        assert len(wait_until(list_cached_bytes, "a job has reused work")) < 4
 
 
 def test_date_of_several_steps_gives_their_mean(gateway, small_source):

@@ -24,8 +24,7 @@ constexpr double kPoleLatitude = 90;
 constexpr double kKilometresPerDegree = 111.195;
 constexpr double kRadiansPerDegree = std::numbers::pi / 180;
 
-/// The target resolutions of a map. Zoom levels 0 to 2 and the legend share the first, so that one
-/// scan leaves entries in the partial store for all of them.
+/// The target resolutions of a map.
 constexpr auto kResolutions =
     std::to_array({0.25, 0.1, 0.05, 0.02, 0.01, 0.005, 0.002, 0.001, 5e-4, 2e-4, 1e-4, 5e-5, 1e-5});
 /// A regrid by less than this costs more than it saves.
@@ -34,6 +33,10 @@ constexpr std::int64_t kMaxStoredCellCount = kMaxMapResultBytes / sizeof(double)
 /// The outlines of the cells of a native grid are drawn with this many steps.
 constexpr double kStepsPerNativeCell = 16;
 constexpr std::int64_t kMaxListedStepCount = 20000;
+
+double get_pixel_degrees(const GeographicExtent& extent) {
+  return std::max(extent.east - extent.west, extent.north - extent.south) / kRasterSize;
+}
 
 double compute_mean_width(const Axis& axis) {
   return (axis.upper_bounds.back() - axis.lower_bounds.front()) / static_cast<double>(axis.size());
@@ -120,8 +123,7 @@ struct HorizontalPlan {
 std::optional<HorizontalPlan> plan_cells(const Dataset& dataset, const GeographicExtent& extent,
                                          bool may_average) {
   const Grid& grid = dataset.grid;
-  const double pixel_degrees =
-      std::max(extent.east - extent.west, extent.north - extent.south) / kRasterSize;
+  const double pixel_degrees = get_pixel_degrees(extent);
   const double cell_degrees = estimate_cell_degrees(dataset);
   if (is_swath(grid)) {
     const double resolution = choose_resolution(pixel_degrees, cell_degrees);
@@ -244,6 +246,14 @@ std::vector<std::string> list_times(const Dataset& dataset) {
 }
 
 }  // namespace
+
+bool has_coarse_pixels(const PixelEdges& edges) {
+  return get_pixel_degrees(edges.get_extent()) >= kResolutions.front();
+}
+
+PixelEdges get_world_edges() {
+  return divide_extent({-kPoleLatitude, kPoleLatitude, -kFullCircle / 2, kFullCircle / 2});
+}
 
 Status check_map_axes(const Dataset& dataset) {
   const Grid& grid = dataset.grid;

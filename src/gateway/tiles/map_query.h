@@ -30,6 +30,12 @@ struct MapQuery {
   bool may_average = true;
 };
 
+/// Returns true if the resolution for `edges` is the coarsest, as it is up to kMaxCoarseZoom. The
+/// query for get_world_edges() then serves those pixels as well as their own.
+[[nodiscard]] bool has_coarse_pixels(const PixelEdges& edges);
+inline constexpr std::int64_t kMaxCoarseZoom = 2;
+[[nodiscard]] PixelEdges get_world_edges();
+
 /// Bounds the result of a MapQuery.
 inline constexpr std::size_t kMaxMapResultBytes = 32 * kMebibyte;
 

@@ -9,31 +9,46 @@
 namespace nearcut {
 namespace {
 
-/// The cell centres and bounds of one axis of a result.
-struct AxisCells {
-  std::span<const double> centres;
-  std::span<const double> bounds;
+/// The cells of a result that each row, from the south, and each column of pixels shows.
+struct PixelCells {
+  std::array<IndexRange, kRasterSize> rows;
+  std::array<IndexRange, kRasterSize> columns;
+};
 
-  [[nodiscard]] std::int64_t count_centres_below(double value) const {
-    return std::ranges::lower_bound(centres, value) - centres.begin();
+std::int64_t count_centres_below(const AxisCells& axis, double value) {
+  return std::ranges::lower_bound(axis.centres, value) - axis.centres.begin();
+}
+
+IndexRange find_containing_cell(const AxisCells& axis, double value) {
+  const std::int64_t next = count_centres_below(axis, value);
+  for (const std::int64_t index : {next, next - 1}) {
+    if (index >= 0 && index < std::ssize(axis.centres) && axis.bounds[2 * index] <= value &&
+        value <= axis.bounds[2 * index + 1]) {
+      return {index, index + 1};
+    }
   }
+  return {};
+}
 
-  [[nodiscard]] IndexRange find_containing_cell(double value) const {
-    const std::int64_t next = count_centres_below(value);
-    for (const std::int64_t index : {next, next - 1}) {
-      if (index >= 0 && index < std::ssize(centres) && bounds[2 * index] <= value &&
-          value <= bounds[2 * index + 1]) {
-        return {index, index + 1};
+IndexRange find_pixel_cells(const AxisCells& axis, double lower, double upper, bool may_average) {
+  const IndexRange inner{count_centres_below(axis, lower), count_centres_below(axis, upper)};
+  return may_average && !inner.empty() ? inner : find_containing_cell(axis, (lower + upper) / 2);
+}
+
+PixelCells locate_pixels(const PixelEdges& edges, const ResultCells& result, bool may_average) {
+  PixelCells cells{};
+  for (int index = 0; index < kRasterSize; ++index) {
+    cells.rows[index] =
+        find_pixel_cells(result.lat, edges.lat[index], edges.lat[index + 1], may_average);
+    for (const double offset : {0.0, -kFullCircle, kFullCircle}) {
+      if (cells.columns[index].empty()) {
+        cells.columns[index] = find_pixel_cells(result.lon, edges.lon[index] + offset,
+                                                edges.lon[index + 1] + offset, may_average);
       }
     }
-    return {};
   }
-
-  [[nodiscard]] IndexRange find_pixel_cells(double lower, double upper, bool may_average) const {
-    const IndexRange inner{count_centres_below(lower), count_centres_below(upper)};
-    return may_average && !inner.empty() ? inner : find_containing_cell((lower + upper) / 2);
-  }
-};
+  return cells;
+}
 
 Result<AxisCells> find_axis_cells(const ResultDescription& description, std::size_t axis_index) {
   AxisCells cells;
@@ -60,11 +75,17 @@ template <typename T>
 void add_buffer(const ResultBufferView& buffer, std::optional<std::int64_t> fill_value,
                 const PixelCells& cells, PixelSums& pixels) {
   const Region& region = buffer.header.region;
-  for (int y = 0; y < kRasterSize; ++y) {
+  std::vector<int> visible_columns;
+  for (int x = 0; x < kRasterSize; ++x) {
+    if (!intersect_ranges(cells.columns[x], region.lon).empty()) {
+      visible_columns.push_back(x);
+    }
+  }
+  for (int y = 0; y < kRasterSize && !visible_columns.empty(); ++y) {
     const IndexRange rows = intersect_ranges(cells.rows[y], region.lat);
     for (std::int64_t row = rows.begin; row < rows.end; ++row) {
       const std::int64_t row_offset = (row - region.lat.begin) * region.lon.size();
-      for (int x = 0; x < kRasterSize; ++x) {
+      for (const int x : visible_columns) {
         const IndexRange columns = intersect_ranges(cells.columns[x], region.lon);
         const int pixel = (kRasterSize - 1 - y) * kRasterSize + x;
         for (std::int64_t column = columns.begin; column < columns.end; ++column) {
@@ -112,24 +133,16 @@ PixelEdges divide_extent(const GeographicExtent& extent) {
   return edges;
 }
 
-Result<PixelCells> locate_pixels(const PixelEdges& edges, const ResultDescription& description,
-                                 bool may_average) {
-  NEARCUT_ASSIGN_OR_RETURN(const AxisCells lat, find_axis_cells(description, kLatAxis));
-  NEARCUT_ASSIGN_OR_RETURN(const AxisCells lon, find_axis_cells(description, kLonAxis));
-  PixelCells cells{};
-  for (int index = 0; index < kRasterSize; ++index) {
-    cells.rows[index] = lat.find_pixel_cells(edges.lat[index], edges.lat[index + 1], may_average);
-    for (const double offset : {0.0, -kFullCircle, kFullCircle}) {
-      if (cells.columns[index].empty()) {
-        cells.columns[index] = lon.find_pixel_cells(edges.lon[index] + offset,
-                                                    edges.lon[index + 1] + offset, may_average);
-      }
-    }
-  }
+Result<ResultCells> find_result_cells(const ResultDescription& description) {
+  ResultCells cells;
+  NEARCUT_ASSIGN_OR_RETURN(cells.lat, find_axis_cells(description, kLatAxis));
+  NEARCUT_ASSIGN_OR_RETURN(cells.lon, find_axis_cells(description, kLonAxis));
   return cells;
 }
 
-Result<RasterValues> average_pixels(const SpooledArray& array, const PixelCells& cells) {
+Result<RasterValues> sample_pixels(const SpooledArray& array, const ResultCells& result,
+                                   const PixelEdges& edges, bool may_average) {
+  const PixelCells cells = locate_pixels(edges, result, may_average);
   const ResultVariable& variable = array.get_variable();
   PixelSums pixels;
   NEARCUT_RETURN_IF_ERROR(array.visit_buffers([&](const ResultBufferView& buffer) {

@@ -35,23 +35,26 @@ struct PixelEdges {
 /// Returns pixels of equal size in degrees.
 [[nodiscard]] PixelEdges divide_extent(const GeographicExtent& extent);
 
-/// The cells of a result that each row, from the south, and each column of pixels shows.
-struct PixelCells {
-  std::array<IndexRange, kRasterSize> rows;
-  std::array<IndexRange, kRasterSize> columns;
+struct AxisCells {
+  std::vector<double> centres;
+  /// A lower and an upper one for each centre.
+  std::vector<double> bounds;
 };
 
-/// A pixel shows the cells whose centres it contains. If there is none, or unless `may_average`,
-/// it shows the cell that contains its centre.
-[[nodiscard]] Result<PixelCells> locate_pixels(const PixelEdges& edges,
-                                               const ResultDescription& description,
-                                               bool may_average);
+struct ResultCells {
+  AxisCells lat;
+  AxisCells lon;
+};
 
-/// Bounds the memory of average_pixels() and of encoding its result.
+[[nodiscard]] Result<ResultCells> find_result_cells(const ResultDescription& description);
+
+/// Bounds the memory of sample_pixels(), of one further raster, and of encoding one.
 inline constexpr std::size_t kRasterMemoryBytes = 2560 * kKibibyte;
 
-/// Returns the mean of the valid cells of each pixel. `array` has one time step and one level.
-[[nodiscard]] Result<RasterValues> average_pixels(const SpooledArray& array,
-                                                  const PixelCells& cells);
+/// A pixel is the mean of the valid cells whose centres it contains. If it contains no centre, or
+/// unless `may_average`, it shows the cell at its own. `array` has one time step and one level.
+[[nodiscard]] Result<RasterValues> sample_pixels(const SpooledArray& array,
+                                                 const ResultCells& result, const PixelEdges& edges,
+                                                 bool may_average);
 
 }  // namespace nearcut

@@ -2,14 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/hash.h"
-#include "base/single_flight.h"
-#include "executor/capacity.h"
-#include "gateway/file_response.h"
 #include "gateway/reserved_version.h"
-#include "gateway/search/dataset_overview.h"
-#include "gateway/tiles/map_query.h"
-#include "gateway/tiles/raster_cache.h"
+#include "gateway/tiles/raster_loader.h"
 #include "gateway/tiles/tile_image.h"
 #include "gateway/versioned_name.h"
 #include "service/path_parameters.h"
@@ -67,12 +61,6 @@ Result<MapRequest> read_map_parameters(const HttpExchange& exchange) {
   return request;
 }
 
-/// Only planning finds that no cell of a native grid or a swath has its centre in a box.
-bool is_empty_selection(const Error& error) {
-  return error.code == ErrorCode::invalid_argument &&
-         error.message.find("empty selection") != std::string::npos;
-}
-
 class TileService final : public Service {
  public:
   TileService(Gateway& gateway, DataService& data) : gateway_(gateway), data_(data) {
@@ -124,7 +112,9 @@ class TileService final : public Service {
   Status serve_axes(HttpExchange& exchange) {
     NEARCUT_ASSIGN_OR_RETURN(const VersionedName name, resolve_name(exchange));
     NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
-                             load_dataset(name, exchange, estimate_map_axes_bytes));
+                             load_reserved_version(data_.get_version_resolver(), name.record,
+                                                   exchange, estimate_map_axes_bytes));
+    NEARCUT_RETURN_IF_ERROR(check_map_axes(*dataset));
     return exchange.send_json(describe_map_axes(*dataset));
   }
 
@@ -139,91 +129,14 @@ class TileService final : public Service {
     return request;
   }
 
-  Result<std::shared_ptr<const Dataset>> load_dataset(const VersionedName& name,
-                                                      HttpExchange& exchange,
-                                                      const HandlerMemoryEstimator& estimate) {
-    NEARCUT_ASSIGN_OR_RETURN(auto dataset, load_reserved_version(data_.get_version_resolver(),
-                                                                 name.record, exchange, estimate));
-    NEARCUT_RETURN_IF_ERROR(check_map_axes(*dataset));
-    return dataset;
-  }
-
-  /// Without `edges`, the raster covers the whole dataset. It is empty if it contains no cell. The
-  /// reservation of `exchange` then covers it.
-  Result<RasterValues> load_raster(const MapRequest& request, std::optional<PixelEdges> edges,
-                                   HttpExchange& exchange) {
-    const auto estimate_bytes = [](const Dataset& dataset) {
-      // A selection copies parts of the axes.
-      return kRasterMemoryBytes + estimate_metadata_memory_bytes(dataset);
-    };
-    NEARCUT_ASSIGN_OR_RETURN(auto dataset, load_dataset(request.name, exchange, estimate_bytes));
-    if (!edges) {
-      edges = divide_extent(find_dataset_extent(*dataset));
-    }
-    NEARCUT_ASSIGN_OR_RETURN(const MapQuery query,
-                             make_map_query(*dataset, request.selection, *edges));
-    dataset.reset();
-    if (query.text.empty()) {
-      return RasterValues();
-    }
-    const VersionRecord& record = request.name.record;
-    const auto compute = [&] { return compute_raster(query, *edges, record.uuid(), exchange); };
-    // The access to other datasets, which a mask can name, is checked only by a job.
-    if (!request.selection.may_reuse_work ||
-        request.selection.mask.find(':') != std::string::npos) {
-      return compute();
-    }
-    const GeographicExtent extent = edges->get_extent();
-    const std::string key = compute_sha256(as_byte_span(
-        fmt::format("{} {} {} {} {} {} {}", record.uuid(), record.generation(), extent.south,
-                    extent.north, extent.west, extent.east, query.text)));
-    if (auto values = cache_.find_raster(key)) {
-      return *std::move(values);
-    }
-    // All tiles of a view without a range need the same overview, which one of them computes.
-    NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
-    std::optional<Result<RasterValues>> own_values;
-    static_cast<void>(running_rasters_.run_or_join(exchange.get_user().name + key, [&] {
-      own_values = compute();
-      if (*own_values) {
-        cache_.add_raster(key, **own_values);
-      }
-      return Result<bool>(true);
-    }));
-    if (own_values) {
-      return *std::move(own_values);
-    }
-    NEARCUT_RETURN_IF_ERROR(reserve_raster_memory(exchange));
-    auto values = cache_.find_raster(key);
-    return values ? *std::move(values) : compute();
-  }
-
-  static Status reserve_raster_memory(HttpExchange& exchange) {
-    return exchange.reserve_memory(kRasterMemoryBytes,
-                                   [&] { return check_client_connection(exchange); });
-  }
-
-  Result<RasterValues> compute_raster(const MapQuery& query, const PixelEdges& edges,
-                                      const std::string& dataset_uuid, HttpExchange& exchange) {
-    PixelCells cells{};
-    const auto locate = [&](const ResultDescription& description) -> Status {
-      NEARCUT_ASSIGN_OR_RETURN(cells, locate_pixels(edges, description, query.may_average));
-      return {};
-    };
-    const Result<SpooledArray> array = run_array_query(
-        gateway_, exchange, disk_budget_, {query.text, dataset_uuid, kMaxMapResultBytes, locate});
-    if (!array && !is_empty_selection(array.error())) {
-      return tl::make_unexpected(array.error());
-    }
-    NEARCUT_RETURN_IF_ERROR(reserve_raster_memory(exchange));
-    return array ? average_pixels(*array, cells) : RasterValues();
+  Result<RasterValues> load_raster(const MapRequest& request,
+                                   const std::optional<PixelEdges>& edges, HttpExchange& exchange) {
+    return rasters_.load_raster(request.name.record, request.selection, edges, exchange);
   }
 
   Gateway& gateway_;
   DataService& data_;
-  ResponseFileBudget disk_budget_{"map tiles"};
-  RasterCache cache_{gateway_.context.memory.cache};
-  SingleFlight<std::string, bool> running_rasters_;
+  RasterLoader rasters_{gateway_, data_.get_version_resolver()};
 };
 
 }  // namespace
