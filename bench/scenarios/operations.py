@@ -27,6 +27,7 @@ from bench.common import (
 from bench.operation_pairs import DEPTHS, OPERATION_PAIRS, TARGET_GRID
 from bench.scenarios.ingest import PACKINGS, measure_ingest
 from bench.scenarios.registered_filters import measure_registered_filters
+from bench.studies.region_cost import measure_region_cost
 from bench.studies.runner import STUDIES, measure_studies
 from harness.cluster import Cluster, JsonObject, start_cluster
 from harness.reference import assert_values_match
@@ -39,7 +40,7 @@ RESOLUTIONS_BY_SIZE = {"20MB": 3, "200MB": 1, "2GB": 0.3}
 GROWTH_INPUTS = {"base": (1096, 1.5), "longer": (10958, 1.5), "finer": (1096, 0.5)}
 PEER_CHUNK_CELL_COUNT = 12_000_000
 MAX_KELVIN = 310
-PARTS = ("peers", "studies", "growth", "ingest", "registered")
+PARTS = ("peers", "studies", "regions", "growth", "ingest", "registered")
 
 
 def download_packed(
@@ -186,6 +187,8 @@ def main() -> None:
             figures |= measure_studies(
                 cluster, client, arguments.studies, arguments.scales, arguments.seed
             )
+        if "regions" in arguments.parts:
+            figures |= measure_region_cost(cluster, client, arguments.seed)
         if "growth" in arguments.parts:
             figures |= measure_growth(cluster, client, arguments.operations, arguments.seed)
         figures["peak_node_mebibytes"] = max(cluster.get_peak_memory().values()) / 2**20

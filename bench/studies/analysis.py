@@ -12,6 +12,7 @@ GRAVITY = 9.81
 EARTH_ROTATION = 7.2921e-5
 METRES_PER_DEGREE = np.radians(6371e3)
 LAYER_EDGES = np.r_[0, np.geomspace(5, 200, 40).cumsum()]
+REGION_EXTENT = shapely.box(-180, -70, 180, 70)
 
 
 def load_sea_level(data: StudyData) -> xr.DataArray:
@@ -74,9 +75,10 @@ def compare_eddy_kinetic_energy(data: StudyData) -> Comparison:
         data.client.dataset("daily_sla")
         .select("eke")
         .gradient("sla", outputs="components")
-        .derive("eke", f"0.5 * {factor} * (sla_gradient_east ** 2 + sla_gradient_north ** 2)")
-        .mask("abs(lat) > 5")
+        .derive("eke", "(sla_gradient_east ** 2 + sla_gradient_north ** 2) / 2")
         .reduce_time()
+        .derive("eke_mean", f"eke_mean * {factor}")
+        .mask("abs(lat) > 5")
     )
     return Comparison(query, build_peer, input_magnitude=1)
 
@@ -122,7 +124,7 @@ def compare_mixed_layer_depth(data: StudyData) -> Comparison:
 
 def draw_regions(count: int, seed: int, overlap: float = 1) -> list[shapely.Polygon]:
     """Divides the ocean between 70 S and 70 N. A cell lies in about `overlap` regions."""
-    extent = shapely.box(-180, -70, 180, 70)
+    extent = REGION_EXTENT
     centres = np.random.default_rng(seed).uniform(extent.bounds[:2], extent.bounds[2:], (count, 2))
     cells = shapely.voronoi_polygons(shapely.multipoints(centres), extend_to=extent)
     return [

@@ -19,7 +19,7 @@ SST_PACKING: dict[str, Any] = {
     "_FillValue": np.int16(-32768),
 }
 SST_DAY_COUNT = 3653
-# The cells of a chunk of the peer, which was fastest between 1 and 4 million.
+# The cells of a chunk of the peer: 16 MB when decoded.
 PEER_CHUNK_CELL_COUNT = 2_000_000
 
 

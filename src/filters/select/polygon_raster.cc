@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "grid/axis_factory.h"
 
@@ -18,7 +19,41 @@ constexpr std::int64_t kScansPerRing = 3;
 constexpr double kMinTolerance = 1e-11;
 
 std::int64_t count_smaller_values(const Axis& axis, double coordinate) {
-  return std::ranges::lower_bound(axis.values, coordinate) - axis.values.begin();
+  // On an evenly spaced axis, interpolation spares the search.
+  const std::vector<double>& values = axis.values;
+  if (values.front() < coordinate && coordinate < values.back()) {
+    const double share = (coordinate - values.front()) / (values.back() - values.front());
+    const auto guess = static_cast<std::int64_t>(share * static_cast<double>(axis.size() - 1)) + 1;
+    if (guess < axis.size() && values[guess - 1] < coordinate && coordinate <= values[guess]) {
+      return guess;
+    }
+  }
+  return std::ranges::lower_bound(values, coordinate) - values.begin();
+}
+
+/// A row, and the longitude at which an edge crosses it.
+using Crossing = std::pair<std::int64_t, double>;
+
+/// Sorts by counting the crossings of each row, of which most rows have two.
+std::vector<Crossing> sort_crossings(const std::vector<Crossing>& crossings) {
+  if (crossings.empty()) {
+    return {};
+  }
+  const auto [first, last] = std::ranges::minmax(crossings, {}, &Crossing::first);
+  std::vector<std::ptrdiff_t> offsets(last.first - first.first + 2);
+  for (const auto& [row, lon] : crossings) {
+    ++offsets[row - first.first + 1];
+  }
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  std::vector<Crossing> sorted(crossings.size());
+  for (const Crossing& crossing : crossings) {
+    sorted[offsets[crossing.first - first.first]++] = crossing;
+  }
+  for (std::ptrdiff_t begin = 0; const std::ptrdiff_t end : offsets) {
+    std::ranges::sort(sorted.begin() + std::exchange(begin, end), sorted.begin() + end, {},
+                      &Crossing::second);
+  }
+  return sorted;
 }
 
 /// Both arguments are disjoint and ascending.
@@ -80,8 +115,9 @@ class Rasterizer {
       NEARCUT_ASSIGN_OR_RETURN(const auto offset_cells, scan_ring(ring, lat_offset, margin));
       if (is_hole) {
         cells = subtract_ranges(cells, subtract_ranges(cells, offset_cells));
-      } else {
-        cells.insert(cells.end(), offset_cells.begin(), offset_cells.end());
+      } else if (offset_cells != cells) {
+        const auto middle = cells.insert(cells.end(), offset_cells.begin(), offset_cells.end());
+        std::ranges::inplace_merge(cells, middle, {}, &IndexRange::begin);
       }
     }
     // The scans pass an acute northern or southern vertex at more than `margin`.
@@ -95,7 +131,7 @@ class Rasterizer {
   }
 
   Result<std::vector<IndexRange>> scan_ring(const Ring& ring, double lat_offset, double margin) {
-    std::vector<std::pair<std::int64_t, double>> crossings;
+    std::vector<Crossing> crossings;
     for (std::size_t index = 1; index < ring.size(); ++index) {
       const auto [south, north] =
           std::ranges::minmax(ring[index - 1], ring[index], {}, &Vertex::lat);
@@ -112,8 +148,9 @@ class Rasterizer {
                                south.lon + std::clamp(share, 0.0, 1.0) * (north.lon - south.lon));
       }
     }
-    std::ranges::sort(crossings);
+    crossings = sort_crossings(crossings);
     std::vector<IndexRange> cells;
+    cells.reserve(crossings.size() / 2);
     for (std::size_t index = 0; index < crossings.size(); index += 2) {
       append_interval(crossings[index].first, crossings[index].second - margin,
                       crossings[index + 1].second + margin, cells);
@@ -178,7 +215,9 @@ std::vector<RowSpan> list_spans(const std::vector<RowRanges>& rows) {
 
 RowRanges unite_ranges(std::vector<IndexRange> ranges) {
   std::erase_if(ranges, [](IndexRange range) { return range.empty(); });
-  std::ranges::sort(ranges, {}, &IndexRange::begin);
+  if (!std::ranges::is_sorted(ranges, {}, &IndexRange::begin)) {
+    std::ranges::sort(ranges, {}, &IndexRange::begin);
+  }
   RowRanges united;
   for (const IndexRange range : ranges) {
     if (united.empty() || united.back().end < range.begin) {

@@ -27,6 +27,8 @@ class RegionReducer final : public Filter {
     lanes_ = arena.allocate_array<LaneMoments>(region_.lon.size() * reduction_.variable_count);
     is_pending_ = arena.allocate_array<bool>(region_.lon.size());
     pending_offsets_ = arena.allocate_array<std::int32_t>(region_.lon.size());
+    parts_ = arena.allocate_array<RegionPart>(region_.lon.size());
+    nearby_offsets_ = arena.allocate_array<std::int32_t>(region_.lon.size());
     output_buffer_.allocate_rows(region_, arena);
   }
 
@@ -35,6 +37,7 @@ class RegionReducer final : public Filter {
     std::ranges::for_each(accumulators_, reset_moments);
     std::ranges::fill(is_pending_, false);
     pending_count_ = 0;
+    nearby_columns_ = {};
     return {};
   }
 
@@ -47,13 +50,13 @@ class RegionReducer final : public Filter {
     const SpanWeights weights{cell_weights.lat.data(),
                               cell_weights.get_row_factors(input, input.lat.begin),
                               cell_weights.area_column ? input.get_row_stride() : 0};
-    for (std::int64_t index = region_.lon.begin; index < region_.lon.end; ++index) {
-      const RegionCells::Extent& extent = reduction_.cells.get_extent(index);
-      if (extent.first_row < input.lat.end && input.lat.begin < extent.end_row &&
-          extent.first_column < input.lon.end && input.lon.begin < extent.end_column) {
-        accumulate_region(input, index, weights);
-      }
+    const std::span<const RegionPart> parts = list_parts(input);
+    for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+      accumulate_spans(input, input.columns[index], parts, weights, has_deviations(),
+                       get_lanes(index));
     }
+    // The lanes of the regions that end here are still in the processor's cache.
+    add_pending_lanes(input.lat.end);
     return {};
   }
 
@@ -77,32 +80,65 @@ class RegionReducer final : public Filter {
   }
 
  private:
-  std::span<LaneMoments> get_lanes(std::int64_t offset) const {
-    return lanes_.subspan(offset * reduction_.variable_count, reduction_.variable_count);
+  bool has_deviations() const { return !accumulators_.front().running_means.empty(); }
+
+  std::span<LaneMoments> get_lanes(std::size_t variable_index) const {
+    return lanes_.subspan(variable_index * region_.lon.size(), region_.lon.size());
   }
 
-  void accumulate_region(const Buffer& input, std::int64_t region_index,
-                         const SpanWeights& weights) {
-    const std::int64_t offset = region_index - region_.lon.begin;
-    const std::span<LaneMoments> lanes = get_lanes(offset);
-    if (!std::exchange(is_pending_[offset], true)) {
-      pending_offsets_[pending_count_++] = static_cast<std::int32_t>(offset);
-      std::ranges::for_each(lanes, reset_lanes);
-    }
-    const std::span<const RowSpan> spans =
-        reduction_.cells.find_spans(region_index, input.lat.begin);
-    for (std::size_t index = 0; index < lanes.size(); ++index) {
-      accumulate_spans(input, input.columns[index], spans, weights,
-                       !accumulators_[index].running_means.empty(), lanes[index]);
-    }
+  const RegionCells::Extent& get_extent(std::int32_t offset) const {
+    return reduction_.cells.get_extent(region_.lon.begin + offset);
   }
 
-  void add_pending_lanes() {
+  /// Returns the regions that have cells in the columns of `input`, by their first rows.
+  std::span<const std::int32_t> list_nearby_regions(const Buffer& input) {
+    if (std::exchange(nearby_columns_, input.lon) != input.lon) {
+      nearby_count_ = 0;
+      for (std::int32_t offset = 0; offset < region_.lon.size(); ++offset) {
+        if (get_extent(offset).first_column < input.lon.end &&
+            input.lon.begin < get_extent(offset).end_column) {
+          nearby_offsets_[nearby_count_++] = offset;
+        }
+      }
+      std::ranges::sort(nearby_offsets_.first(nearby_count_), {},
+                        [this](std::int32_t offset) { return get_extent(offset).first_row; });
+    }
+    return nearby_offsets_.first(nearby_count_);
+  }
+
+  /// Also makes their regions pending.
+  std::span<const RegionPart> list_parts(const Buffer& input) {
+    std::size_t part_count = 0;
+    for (const std::int32_t offset : list_nearby_regions(input)) {
+      if (get_extent(offset).first_row >= input.lat.end) {
+        break;
+      }
+      if (get_extent(offset).end_row <= input.lat.begin) {
+        continue;
+      }
+      const bool is_first = !std::exchange(is_pending_[offset], true);
+      if (is_first) {
+        pending_offsets_[pending_count_++] = offset;
+      }
+      parts_[part_count++] = {
+          reduction_.cells.find_spans(region_.lon.begin + offset, input.lat.begin), offset,
+          is_first};
+    }
+    return parts_.first(part_count);
+  }
+
+  /// Regions that reach beyond `end_row` stay pending.
+  void add_pending_lanes(std::int64_t end_row = INT64_MAX) {
     for (const std::int32_t offset : pending_offsets_.first(std::exchange(pending_count_, 0))) {
+      if (get_extent(offset).end_row > end_row) {
+        pending_offsets_[pending_count_++] = offset;
+        continue;
+      }
       is_pending_[offset] = false;
       for (std::size_t index = 0; index < accumulators_.size(); ++index) {
         const MomentAccumulator& accumulator = accumulators_[index];
-        if (const SampleTotal total = fold_lanes(get_lanes(offset)[index]); total.weight > 0) {
+        if (const SampleTotal total = fold_lanes(get_lanes(index)[offset], has_deviations());
+            total.weight > 0) {
           accumulate_total(
               accumulator,
               (pending_time_index_ - region_.time.begin) * accumulator.row_stride + offset, total);
@@ -122,6 +158,10 @@ class RegionReducer final : public Filter {
   std::span<std::int32_t> pending_offsets_;
   std::size_t pending_count_ = 0;
   std::int64_t pending_time_index_ = 0;
+  IndexRange nearby_columns_;
+  std::span<std::int32_t> nearby_offsets_;
+  std::size_t nearby_count_ = 0;
+  std::span<RegionPart> parts_;
 };
 
 /// Returns the first index of each tile, followed by the size of the axis.
@@ -216,10 +256,15 @@ std::span<const RowSpan> RegionCells::find_spans(std::int64_t region_index,
                                                  std::int64_t first_row) const {
   const std::span spans(spans_.data() + span_offsets_[region_index],
                         spans_.data() + span_offsets_[region_index + 1]);
-  return first_row <= extents_[region_index].first_row
-             ? spans
-             : std::span(std::ranges::lower_bound(spans, first_row, {}, &RowSpan::row),
-                         spans.end());
+  const std::int64_t earlier_row_count =
+      std::max<std::int64_t>(first_row - extents_[region_index].first_row, 0);
+  // A convex region has one span in each row.
+  if (earlier_row_count == 0 ||
+      (earlier_row_count < std::ssize(spans) && spans[earlier_row_count - 1].row < first_row &&
+       spans[earlier_row_count].row >= first_row)) {
+    return spans.subspan(earlier_row_count);
+  }
+  return {std::ranges::lower_bound(spans, first_row, {}, &RowSpan::row), spans.end()};
 }
 
 std::unique_ptr<FilterPlan> create_region_reducer_plan(const Schema& input_schema,

@@ -40,8 +40,8 @@ struct LaneVectors {
   HWY_INLINE void add_samples(DoubleMask mask, DoubleVector values, DoubleVector factors) {
     weights = hn::Add(weights, hn::IfThenElseZero(mask, factors));
     sums = hn::Add(sums, hn::IfThenElseZero(mask, hn::Mul(factors, values)));
-    minima = hn::IfThenElse(hn::And(mask, hn::Lt(values, minima)), values, minima);
-    maxima = hn::IfThenElse(hn::And(mask, hn::Gt(values, maxima)), values, maxima);
+    minima = hn::IfThenElse(mask, hn::Min(values, minima), minima);
+    maxima = hn::IfThenElse(mask, hn::Max(values, maxima), maxima);
     if constexpr (kHasDeviations) {
       mask = hn::And(mask, hn::Gt(factors, hn::Zero(kDoubles)));
       const DoubleVector deviations = hn::Sub(values, running_means);
@@ -54,63 +54,84 @@ struct LaneVectors {
   }
 };
 
+constexpr std::int64_t kVectorCount = LaneMoments::kLaneCount / kDoubleLaneCount;
+
+/// Returns the number of valid cells.
 template <typename T, bool kHasDeviations>
-void accumulate_typed_spans(const Buffer& buffer, const Column& column,
-                            std::span<const RowSpan> spans, const SpanWeights& weights,
-                            LaneMoments& lanes) {
-  constexpr std::int64_t kVectorCount = LaneMoments::kLaneCount / kDoubleLaneCount;
-  LaneVectors vectors[kVectorCount];
-#pragma GCC unroll 8
-  for (std::int64_t index = 0; index < kVectorCount; ++index) {
-    vectors[index].visit_arrays<kHasDeviations>(
-        lanes, [&](DoubleVector& vector, auto& array)
-                   HWY_ATTR { vector = hn::Load(kDoubles, &array[index * kDoubleLaneCount]); });
-  }
+HWY_INLINE std::int32_t add_span(const Buffer& buffer, const Column& column, const RowSpan& span,
+                                 const SpanWeights& weights, LaneVectors* vectors) {
+  const IndexRange cells =
+      shift_range(intersect_ranges({span.begin, span.end}, buffer.lon), -buffer.lon.begin);
+  const std::int64_t row = span.row - buffer.lat.begin;
   const std::int64_t row_stride = buffer.get_row_stride();
-  std::int32_t count = lanes.count;
-  for (const RowSpan& span : spans) {
-    if (span.row >= buffer.lat.end) {
-      break;
-    }
-    const IndexRange cells =
-        shift_range(intersect_ranges({span.begin, span.end}, buffer.lon), -buffer.lon.begin);
-    const std::int64_t row = span.row - buffer.lat.begin;
-    const T* values = static_cast<const T*>(column.values) + row * row_stride;
-    const auto* validity =
-        reinterpret_cast<const std::uint8_t*>(column.validity) + row * row_stride / 8;
-    const double* cell_factors = weights.cell_factors + row * weights.cell_row_stride;
-    const DoubleVector row_factor = hn::Set(kDoubles, weights.row_factors[span.row]);
-    std::uint64_t inside_bits = 0xff << (cells.begin & 7);
-    for (std::int64_t x = cells.empty() ? cells.end : cells.begin & ~7; x < cells.end; x += 8) {
-      const std::uint64_t bits = validity[x >> 3] & std::exchange(inside_bits, 0xff) &
-                                 (0xff >> std::max<std::int64_t>(x + 8 - cells.end, 0));
-      count += static_cast<std::int32_t>(hwy::PopCount(bits));
+  const T* values = static_cast<const T*>(column.values) + row * row_stride;
+  const auto* validity =
+      reinterpret_cast<const std::uint8_t*>(column.validity) + row * row_stride / 8;
+  const double* cell_factors = weights.cell_factors + row * weights.cell_row_stride;
+  const DoubleVector row_factor = hn::Set(kDoubles, weights.row_factors[span.row]);
+  // The groups of 8 cells begin with the span, unless the last one would then pass the row.
+  const std::int64_t padded_size = (cells.size() + 7) & ~7;
+  const std::int64_t first_x = std::min(cells.begin, row_stride - padded_size);
+  std::uint64_t inside_bits = 0xff << ((cells.begin - first_x) & 7);
+  std::int32_t count = 0;
+  for (std::int64_t x = first_x; x < first_x + padded_size; x += 8) {
+    const std::uint64_t bits = ((validity[x >> 3] | validity[(x + 7) >> 3] << 8) >> (x & 7)) &
+                               std::exchange(inside_bits, 0xff) &
+                               (0xff >> std::max<std::int64_t>(x + 8 - cells.end, 0));
+    count += static_cast<std::int32_t>(hwy::PopCount(bits));
 #pragma GCC unroll 8
-      for (std::int64_t index = 0; index < kVectorCount; ++index) {
-        const std::int64_t offset = index * kDoubleLaneCount;
-        vectors[index].add_samples<kHasDeviations>(
-            convert_bits_to_mask(bits >> offset),
-            apply_packing(load_as_doubles(values + x + offset), column.scale, column.offset),
-            hn::Mul(row_factor, hn::LoadU(kDoubles, cell_factors + x + offset)));
-      }
+    for (std::int64_t index = 0; index < kVectorCount; ++index) {
+      const std::int64_t offset = index * kDoubleLaneCount;
+      vectors[index].add_samples<kHasDeviations>(
+          convert_bits_to_mask(bits >> offset),
+          apply_packing(load_as_doubles(values + x + offset), column.scale, column.offset),
+          hn::Mul(row_factor, hn::LoadU(kDoubles, cell_factors + x + offset)));
     }
   }
-  lanes.count = count;
+  return count;
+}
+
+template <typename T, bool kHasDeviations>
+void accumulate_typed_spans(const Buffer buffer, const Column column,
+                            std::span<const RegionPart> parts, const SpanWeights weights,
+                            std::span<LaneMoments> all_lanes) {
+  LaneMoments empty_lanes{};
+  empty_lanes.minima.fill(kInfinity);
+  empty_lanes.maxima.fill(-kInfinity);
+  for (const RegionPart& part : parts) {
+    LaneMoments& lanes = all_lanes[part.lanes_index];
+    LaneMoments& previous = part.is_first ? empty_lanes : lanes;
+    LaneVectors vectors[kVectorCount];
 #pragma GCC unroll 8
-  for (std::int64_t index = 0; index < kVectorCount; ++index) {
-    vectors[index].visit_arrays<kHasDeviations>(
-        lanes, [&](DoubleVector& vector, auto& array)
-                   HWY_ATTR { hn::Store(vector, kDoubles, &array[index * kDoubleLaneCount]); });
+    for (std::int64_t index = 0; index < kVectorCount; ++index) {
+      vectors[index].visit_arrays<kHasDeviations>(
+          previous, [&](DoubleVector& vector, auto& array) HWY_ATTR {
+            vector = hn::Load(kDoubles, &array[index * kDoubleLaneCount]);
+          });
+    }
+    std::int32_t count = previous.count;
+    for (auto span = part.spans.begin(); span != part.spans.end() && span->row < buffer.lat.end;
+         ++span) {
+      count += add_span<T, kHasDeviations>(buffer, column, *span, weights, vectors);
+    }
+    lanes.count = count;
+#pragma GCC unroll 8
+    for (std::int64_t index = 0; index < kVectorCount; ++index) {
+      vectors[index].visit_arrays<kHasDeviations>(
+          lanes, [&](DoubleVector& vector, auto& array)
+                     HWY_ATTR { hn::Store(vector, kDoubles, &array[index * kDoubleLaneCount]); });
+    }
   }
 }
 
 }  // namespace
 
-void accumulate_spans(const Buffer& buffer, const Column& column, std::span<const RowSpan> spans,
-                      const SpanWeights& weights, bool has_deviations, LaneMoments& lanes) {
+void accumulate_spans(const Buffer& buffer, const Column& column, std::span<const RegionPart> parts,
+                      const SpanWeights& weights, bool has_deviations,
+                      std::span<LaneMoments> lanes) {
   visit_data_type(column.type, [&]<typename T>(T) {
     (has_deviations ? accumulate_typed_spans<T, true>
-                    : accumulate_typed_spans<T, false>)(buffer, column, spans, weights, lanes);
+                    : accumulate_typed_spans<T, false>)(buffer, column, parts, weights, lanes);
   });
 }
 
@@ -119,29 +140,35 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace nearcut {
+namespace {
 
-void reset_lanes(LaneMoments& lanes) {
-  lanes = {};
-  lanes.minima.fill(kInfinity);
-  lanes.maxima.fill(-kInfinity);
+template <typename Function>
+double combine_lanes(const LaneMoments::Lanes& lanes, const Function& combine) {
+  return combine(combine(combine(lanes[0], lanes[2]), combine(lanes[4], lanes[6])),
+                 combine(combine(lanes[1], lanes[3]), combine(lanes[5], lanes[7])));
 }
 
-void accumulate_spans(const Buffer& buffer, const Column& column, std::span<const RowSpan> spans,
-                      const SpanWeights& weights, bool has_deviations, LaneMoments& lanes) {
-  NEARCUT_DISPATCH(accumulate_spans)(buffer, column, spans, weights, has_deviations, lanes);
+}  // namespace
+
+void accumulate_spans(const Buffer& buffer, const Column& column, std::span<const RegionPart> parts,
+                      const SpanWeights& weights, bool has_deviations,
+                      std::span<LaneMoments> lanes) {
+  NEARCUT_DISPATCH(accumulate_spans)(buffer, column, parts, weights, has_deviations, lanes);
 }
 
-SampleTotal fold_lanes(const LaneMoments& lanes) {
-  SampleTotal total{.count = lanes.count, .minimum = kInfinity, .maximum = -kInfinity};
-  for (std::size_t lane = 0; lane < LaneMoments::kLaneCount; ++lane) {
-    total.weight += lanes.weights[lane];
-    total.sum += lanes.sums[lane];
-    total.minimum = std::min(total.minimum, lanes.minima[lane]);
-    total.maximum = std::max(total.maximum, lanes.maxima[lane]);
-  }
+SampleTotal fold_lanes(const LaneMoments& lanes, bool has_deviations) {
+  // Adding 0 removes the sign of a zero, in which instruction sets differ.
+  SampleTotal total{
+      .count = lanes.count,
+      .weight = combine_lanes(lanes.weights, std::plus()),
+      .sum = combine_lanes(lanes.sums, std::plus()),
+      .minimum =
+          combine_lanes(lanes.minima, [](double a, double b) { return a < b ? a : b; }) + 0.0,
+      .maximum =
+          combine_lanes(lanes.maxima, [](double a, double b) { return a > b ? a : b; }) + 0.0};
   total.has_equal_samples = total.maximum - total.minimum == 0;
   total.mean = total.has_equal_samples ? total.minimum : total.sum / total.weight;
-  for (std::size_t lane = 0; lane < LaneMoments::kLaneCount; ++lane) {
+  for (std::size_t lane = 0; lane < LaneMoments::kLaneCount && has_deviations; ++lane) {
     const double deviation = lanes.running_means[lane] - total.mean;
     total.squared_deviations +=
         lanes.squared_deviations[lane] + lanes.weights[lane] * deviation * deviation;

@@ -11,7 +11,7 @@
 
 namespace nearcut {
 
-/// Column x of a buffer goes to lane x % 8, whatever the vector length.
+/// The cells of a span go to the eight lanes in turn, whatever the vector length.
 struct alignas(64) LaneMoments {
   static constexpr std::size_t kLaneCount = 8;
   using Lanes = std::array<double, kLaneCount>;
@@ -34,14 +34,21 @@ struct SpanWeights {
   std::int64_t cell_row_stride = 0;
 };
 
-void reset_lanes(LaneMoments& lanes);
+/// The part of one region in a buffer.
+struct RegionPart {
+  /// In row-major order. None precedes the buffer's rows.
+  std::span<const RowSpan> spans;
+  std::int32_t lanes_index = 0;
+  /// The region's lanes are uninitialized.
+  bool is_first = false;
+};
 
-/// Adds the valid cells of `spans` that lie in `buffer`. `spans` are in row-major order, and none
-/// precedes the buffer's rows.
-void accumulate_spans(const Buffer& buffer, const Column& column, std::span<const RowSpan> spans,
-                      const SpanWeights& weights, bool has_deviations, LaneMoments& lanes);
+/// Adds the valid cells of `parts` that lie in `buffer` to the lanes of their regions.
+void accumulate_spans(const Buffer& buffer, const Column& column, std::span<const RegionPart> parts,
+                      const SpanWeights& weights, bool has_deviations,
+                      std::span<LaneMoments> lanes);
 
 /// The result is valid only if its weight is positive.
-[[nodiscard]] SampleTotal fold_lanes(const LaneMoments& lanes);
+[[nodiscard]] SampleTotal fold_lanes(const LaneMoments& lanes, bool has_deviations);
 
 }  // namespace nearcut

@@ -48,7 +48,7 @@ WindowSettings HeatwaveThresholds::get_window_settings() const {
 
 DayRows HeatwaveThresholds::get_day_rows(std::size_t field_index, std::int64_t first_day,
                                          std::int64_t row, std::int64_t first_x) const {
-  return {&get_row(field_index, first_day, row)[first_x], width_,
+  return {&get_row(field_index, first_day, row)[first_x], row_count_ * width_,
           std::min(width_ - first_x, SampleStore::kBlockWidth)};
 }
 

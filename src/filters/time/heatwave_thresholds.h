@@ -42,7 +42,7 @@ class HeatwaveThresholds {
   [[nodiscard]] std::span<double> get_row(std::size_t field_index, std::int64_t calendar_day,
                                           std::int64_t row) const {
     return thresholds_.subspan(
-        ((field_index * row_count_ + row) * get_day_count() + calendar_day) * width_, width_);
+        ((field_index * get_day_count() + calendar_day) * row_count_ + row) * width_, width_);
   }
 
  private:

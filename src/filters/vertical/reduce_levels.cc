@@ -16,11 +16,16 @@ class LevelMoments final : public LevelState {
  public:
   LevelMoments(std::size_t variable_count, std::span<const Moment> moments,
                std::span<const double> thicknesses)
-      : moments_(moments), thicknesses_(thicknesses), accumulators_(variable_count) {}
+      : moments_(moments),
+        thicknesses_(thicknesses),
+        is_weighted_(std::ranges::any_of(
+            moments,
+            [](Moment moment) { return moment != Moment::sum && moment != Moment::count; })),
+        accumulators_(variable_count) {}
 
   void allocate_rows(std::int64_t row_count, std::int64_t width, Arena& arena) override {
     for (MomentAccumulator& accumulator : accumulators_) {
-      accumulator = allocate_moments(moments_, /*is_weighted=*/true, row_count, width, arena);
+      accumulator = allocate_moments(moments_, is_weighted_, row_count, width, arena);
     }
   }
 
@@ -28,8 +33,13 @@ class LevelMoments final : public LevelState {
 
   bool add_level(std::size_t position, IndexRange rows, const Buffer& input) override {
     for (std::size_t index = 0; index < accumulators_.size(); ++index) {
-      accumulate_moments(accumulators_[index], rows, input.columns[index],
-                         {.weight = thicknesses_[position]});
+      Column column = input.columns[index];
+      SampleProperties properties{.weight = thicknesses_[position]};
+      if (!is_weighted_) {
+        column.scale *= properties.weight;
+        column.offset *= std::exchange(properties.weight, 1);
+      }
+      accumulate_moments(accumulators_[index], rows, column, properties);
     }
     return true;
   }
@@ -46,6 +56,8 @@ class LevelMoments final : public LevelState {
  private:
   std::span<const Moment> moments_;
   std::span<const double> thicknesses_;
+  /// An integral alone is the plain sum of scaled values, whose state is smaller.
+  bool is_weighted_;
   std::vector<MomentAccumulator> accumulators_;
 };
 
