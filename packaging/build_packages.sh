@@ -28,6 +28,7 @@ install_shared_files() {
   cp -r "$repository/include" "$1"
   cp -r "$repository"/{README.md,LICENSE,docs,examples} "$1/share/doc/nearcut"
   cp "/usr/share/doc/$(find_owning_package "$static_hdf5_library")/copyright" "$1/share/doc/nearcut/LICENSE.hdf5"
+  cp /usr/share/doc/libjs-leaflet/copyright "$1/share/doc/nearcut/LICENSE.leaflet"
   "$binary" completion bash >"$1/share/bash-completion/completions/nearcut"
 }
 
@@ -79,6 +80,8 @@ build_archive() {
   install -D "$repository/packaging/launcher.sh" "$prefix/bin/nearcut"
   install_shared_files "$prefix"
   cp -r /usr/share/xml/udunits "$prefix/share"
+  install -D -m 644 -t "$prefix/share/proj" /usr/share/proj/proj.db
+  install_license /usr/share/proj/proj.db "$prefix"
   # The C library must match the host's loader, so it is not bundled.
   for library in "${loaded_libraries[@]}" $(ldd "$binary"{,-filter-host} "${loaded_libraries[@]}" | awk '$3 && $1 !~ /^lib(c|m|resolv)\.so/ {print $3}' | sort -u); do
     install -D -m 644 -t "$prefix/lib" "$library"

@@ -26,7 +26,8 @@ _REWRITE_POLL_SECONDS = 0.5
 # Each axis that only results have, and the axis that it replaces.
 RESULT_AXES = {
     **dict.fromkeys(("month", "season", "calendar_day", "lag"), "time"),
-    **dict.fromkeys(("point", "region", "bin"), "lon"),
+    **dict.fromkeys(("point", "region", "bin", "x"), "lon"),
+    "y": "lat",
 }
 
 
@@ -51,7 +52,7 @@ class Dataset:
         """Starts a query. An axis takes a pair or a slice of inclusive bounds, or one value.
 
         A saved result may also have `month`, `season`, `calendar_day`, `lag`, `point`, `region` or
-        `bin`.
+        `bin`. A projected, rotated or curvilinear grid also has `y` and `x`.
         """
         if unknown_names := result_axes.keys() - RESULT_AXES.keys():
             raise TypeError(f"select() got an unexpected keyword argument {min(unknown_names)!r}")

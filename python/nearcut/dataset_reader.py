@@ -15,7 +15,13 @@ from nearcut.description import (
     ResultVariable,
     select_labels,
 )
-from nearcut.errors import JsonObject, NearcutError, NotFoundError, ResourceExhaustedError
+from nearcut.errors import (
+    InvalidQueryError,
+    JsonObject,
+    NearcutError,
+    NotFoundError,
+    ResourceExhaustedError,
+)
 from nearcut.query import Query
 from nearcut.reconnect import RECONNECT_TIMEOUT_SECONDS
 from nearcut.stream import ResultStream
@@ -53,24 +59,47 @@ class DatasetReader:
         self.metadata = retry_while_refused(
             lambda: client.dataset(name, version).describe(coordinates=True)
         )
+        if "swath" in self.metadata:
+            raise InvalidQueryError(
+                f"dataset {name!r} is a swath, which has no arrays to open lazily; `select` its "
+                "pixels, or `regrid` and save them"
+            )
         self._dataset: Dataset = client.dataset(self.metadata["name"], self.metadata["version"])
+        # Results name the axes y and x of a native grid as its source files do.
+        self._axis_names: dict[str, str] = {}
+
+    @property
+    def is_native(self) -> bool:
+        return "y" in self.metadata["axes"]
+
+    def get_axis_name(self, dimension: str) -> str:
+        return self._axis_names.get(dimension, dimension)
 
     def describe_first_cell(self) -> list[ResultDescription]:
         """Returns the types and attributes that the variables have in results.
 
         A dataset can have more variables than one query, so there can be several descriptions.
+        Those of a native grid have all its rows and columns, and so all its coordinates.
         """
-        box = {name: self._get_label(name, 0) for name in self.metadata["axes"]}
+        box = {name: self._get_label(name, 0) for name in self.metadata["axes"].keys() - {"y", "x"}}
         names = list(self.metadata["variables"])
         descriptions = []
         for start in range(0, len(names), MAX_QUERY_VARIABLE_COUNT):
             query = self._dataset.select(*names[start : start + MAX_QUERY_VARIABLE_COUNT], **box)
             with start_stream(query) as stream:
-                list(stream)
                 descriptions.append(stream.read_description())
+                if not self.is_native:
+                    list(stream)
+        if self.is_native:
+            self._axis_names = dict(zip(list(descriptions[0].sizes)[-2:], "yx", strict=True))
         return descriptions
 
-    def get_coordinate_values(self, coordinate: ResultVariable) -> np.ndarray:
+    def get_coordinate_values(
+        self, coordinate: ResultVariable, described: np.ndarray
+    ) -> np.ndarray:
+        """`described` are its values in a result of `describe_first_cell`."""
+        if coordinate.dimensions[0] in self._axis_names:
+            return described
         axis = self.metadata["axes"][coordinate.dimensions[0]]
         if BOUNDS_DIMENSION in coordinate.dimensions:
             return np.column_stack([axis["lower_bounds"], axis["upper_bounds"]])
@@ -83,12 +112,16 @@ class DatasetReader:
         return narrowed_values if np.array_equal(narrowed_values, values) else values
 
     def get_block_sizes(self, key: str) -> dict[str, int]:
-        """Returns the "segment_shape" or "chunk_shape" by axis name."""
+        """Returns the "segment_shape" or "chunk_shape" by dimension."""
         sizes = dict(zip(("time", "lat", "lon"), self.metadata[key], strict=True), level=1)
-        return {name: sizes[RESULT_AXES.get(name, name)] for name in self.metadata["axes"]}
+        dimensions = {name: dimension for dimension, name in self._axis_names.items()}
+        return {
+            dimensions.get(name, name): sizes[RESULT_AXES.get(name, name)]
+            for name in self.metadata["axes"]
+        }
 
     def read_cells(self, variable: ResultVariable, cells: Iterable[range]) -> np.ndarray:
-        axes = dict(zip(variable.dimensions, cells, strict=True))
+        axes = dict(zip(map(self.get_axis_name, variable.dimensions), cells, strict=True))
         box = {name: [self._get_label(name, axes[name][end]) for end in (0, -1)] for name in axes}
         query = self._dataset.select(variable.name, **box)
         # `stride` needs both lat and lon, so a query reads all cells of a range along other axes.

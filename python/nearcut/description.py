@@ -1,5 +1,6 @@
 """The description frame: a result as a CF dataset, less the values of its data variables."""
 
+import functools
 import json
 import math
 import struct
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from nearcut.errors import JsonObject
+from nearcut.geometry import Geometry
 
 T = TypeVar("T")
 
@@ -19,6 +21,13 @@ BOUNDS_DIMENSION = "bnds"
 GRID_MAPPING_PREFIX = "grid_mapping_of_source_"
 # A JSON array of texts, into which the values of the coordinate `region` are indices.
 LABELS_ATTRIBUTE = "region_labels"
+WGS84_MAPPING = {
+    "crs_wkt": 'GEOGCS["WGS 84",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],'
+    'PRIMEM["Greenwich",0],UNIT["degree",0.0174532925199433],AUTHORITY["EPSG","4326"]]',
+    "grid_mapping_name": "latitude_longitude",
+    "inverse_flattening": 298.257223563,
+    "semi_major_axis": 6378137,
+}
 # CF requires these attributes to have the type of their variable.
 VARIABLE_TYPED_ATTRIBUTES = frozenset(
     ("flag_masks", "flag_values", "missing_value", "valid_max", "valid_min", "valid_range")
@@ -60,7 +69,7 @@ class ResultDescription:
         cell_bytes = sum(variable.dtype.itemsize for variable in self.variables)
         self.result_bytes = math.prod(self.shape) * cell_bytes
 
-        self.coordinates: dict[ResultVariable, np.ndarray] = {}
+        self._coordinates: dict[ResultVariable, np.ndarray] = {}
         values = payload[values_offset:].view("<f8")
         sizes = {**self.sizes, BOUNDS_DIMENSION: 2}
         for item in document["coordinates"]:
@@ -71,25 +80,50 @@ class ResultDescription:
             if LABELS_ATTRIBUTE in variable.attributes and variable.dimensions:
                 own_values = select_labels(variable.attributes.pop(LABELS_ATTRIBUTE), own_values)
                 variable = replace(variable, dtype=own_values.dtype)
-            self.coordinates[variable] = own_values
+            self._coordinates[variable] = own_values
+        self._geometry: JsonObject = document.get("geometry", {})
+        self.is_native = bool(self._geometry)
+        self._geometry_bytes = values.tobytes()
         self._extract_grid_mapping()
 
+    @functools.cached_property
+    def coordinates(self) -> dict[ResultVariable, np.ndarray]:
+        """Decodes those of a native grid on first use, since a stream of buffers needs none."""
+        if not self.is_native:
+            return self._coordinates
+        geometry = Geometry(
+            self._geometry_bytes,
+            (self._geometry["row_offset"], self._geometry["column_offset"]),
+            (self.shape[-2], self.shape[-1]),
+        )
+        variables = (parse_variable(item, is_data=False) for item in self._geometry["coordinates"])
+        return self._coordinates | {
+            variable: geometry.decode_coordinate(variable.name, variable.dtype)
+            for variable in variables
+        }
+
     def _extract_grid_mapping(self) -> None:
-        """Restores the sources' grid mapping from the global attributes that hold it."""
-        attributes = {
+        """Adds the projection of a native grid, or else the sources' mapping, or else WGS 84."""
+        stated = {
             key.removeprefix(GRID_MAPPING_PREFIX): self.attributes.pop(key)
             for key in list(self.attributes)
             if key.startswith(GRID_MAPPING_PREFIX)
         }
-        if not attributes:
-            return
+        attributes = (
+            parse_attributes(self._geometry.get("grid_mapping", {}), np.dtype(float))
+            or stated
+            or parse_attributes(WGS84_MAPPING, np.dtype(float))
+        )
         name = "crs"
         while any(variable.name == name for variable in self.variables):
             name += "_"
-        mapping = ResultVariable(name, np.dtype(np.int32), (), attributes, None)
-        self.coordinates[mapping] = np.zeros((), mapping.dtype)
-        for variable in self.variables:
-            variable.attributes["grid_mapping"] = name
+        self.grid_mapping = ResultVariable(name, np.dtype(np.int32), (), attributes, None)
+        self._coordinates[self.grid_mapping] = np.zeros((), np.int32)
+        # CF allows a grid mapping only with both coordinates; CDO crashes on that of a zonal mean.
+        ranks = [len(item.dimensions) for item in self._coordinates if item.name in ("lat", "lon")]
+        if self.is_native or (len(ranks) == 2 and ranks[0] == ranks[1]):
+            for variable in self.variables:
+                variable.attributes["grid_mapping"] = name
 
     def select_dimensions(self, values: Sequence[T]) -> tuple[T, ...]:
         """Of one value for each of the four axes, returns those of the dimensions."""

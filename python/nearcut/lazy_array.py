@@ -57,7 +57,8 @@ def group_points(indices: tuple[np.ndarray, ...], chunk_shape: list[int]) -> lis
 
 class NearcutArray(BackendArray):
     def __init__(self, reader: DatasetReader, variable: ResultVariable) -> None:
-        self.shape = tuple(reader.metadata["axes"][name]["size"] for name in variable.dimensions)
+        axes = reader.metadata["axes"]
+        self.shape = tuple(axes[reader.get_axis_name(name)]["size"] for name in variable.dimensions)
         self.dtype = variable.dtype
         self._reader = reader
         self._variable = variable

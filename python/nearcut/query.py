@@ -136,9 +136,15 @@ class Query(FilterMethods):
         self, progress: ProgressOption = None, *, connections: int | None = None
     ) -> "pd.DataFrame":
         """Returns the result in memory with one row per cell, without the cell bounds."""
-        result = self.to_xarray(progress, connections=connections).drop_dims(
-            BOUNDS_DIMENSION, errors="ignore"
-        )
+        result = self.to_xarray(progress, connections=connections)
+        grid_names = [
+            name
+            for name, values in result.data_vars.items()
+            if values.attrs.keys() & {"grid_mapping_name", "crs_wkt", "spatial_ref"}
+            or (name == "cell_area" and values.attrs.get("standard_name") == "cell_area")
+        ]
+        result = result.drop_vars(grid_names)
+        result = result.drop_dims([BOUNDS_DIMENSION, "vertices"], errors="ignore")
         if not result.sizes:
             result = result.expand_dims("index")
         return result.to_dataframe(dim_order=next(iter(result.values())).dims)

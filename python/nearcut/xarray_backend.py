@@ -67,7 +67,9 @@ class NearcutBackend(BackendEntrypoint):
         arrays: dict[ResultVariable, Any] = {}
         for coordinate, values in description.coordinates.items():
             is_scalar = description.sizes.keys().isdisjoint(coordinate.dimensions)
-            arrays[coordinate] = values if is_scalar else reader.get_coordinate_values(coordinate)
+            arrays[coordinate] = (
+                values if is_scalar else reader.get_coordinate_values(coordinate, values)
+            )
         for variable in (item for part in descriptions for item in part.variables):
             arrays[variable] = indexing.LazilyIndexedArray(NearcutArray(reader, variable))
         origin = {

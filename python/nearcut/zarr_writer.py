@@ -1,5 +1,6 @@
 """Writes a result as a Zarr v2 group with consolidated metadata."""
 
+import html
 import json
 import math
 import os
@@ -29,6 +30,25 @@ COMPRESSION_LEVEL = 1
 MAX_COMPRESSING_BYTES = 2**26
 
 
+def write_gdal_sidecar(description: ResultDescription, root: Path) -> None:
+    """GDAL 3.6 ignores the CF grid mapping of a Zarr array, but reads this file."""
+    attributes = description.grid_mapping.attributes
+    is_geographic = attributes.get("grid_mapping_name") == "latitude_longitude"
+    has_map_axes = list(description.sizes)[-2:] == ["lat", "lon"]
+    if "crs_wkt" not in attributes or not (
+        not is_geographic if description.is_native else has_map_axes
+    ):
+        return
+    rank = len(description.shape)
+    axes = f"{rank - 1},{rank}" if is_geographic else f"{rank},{rank - 1}"
+    system = f'<SRS dataAxisToSRSAxisMapping="{axes}">{html.escape(attributes["crs_wkt"])}</SRS>'
+    arrays = (
+        f'<Array name="/{html.escape(variable.name)}">{system}</Array>'
+        for variable in description.variables
+    )
+    (root / "pam.aux.xml").write_text(f"<PAMDataset>{''.join(arrays)}</PAMDataset>\n", "utf-8")
+
+
 class ZarrWriter(OutputWriter):
     is_directory = True
 
@@ -50,6 +70,7 @@ class ZarrWriter(OutputWriter):
         for variable in description.variables:
             self._add_array(variable, description.shape, description.chunk_shape)
             self._metadata[f"{variable.name}/.zarray"] |= self._describe_codecs(variable)
+        write_gdal_sidecar(description, path)
         consolidated = {"zarr_consolidated_format": 1, "metadata": self._metadata}
         for key, document in (*self._metadata.items(), (".zmetadata", consolidated)):
             (path / key).write_text(

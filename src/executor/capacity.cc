@@ -8,6 +8,7 @@
 #include "base/mix_bits.h"
 #include "filters/sandbox/process.h"
 #include "grid/axis_kind.h"
+#include "grid/geometry/native_grid.h"
 #include "grid/swath/granule_page.h"
 #include "net/http_exchange.h"
 #include "plan/inputs/planned_input.h"
@@ -47,6 +48,8 @@ constexpr std::size_t kPlanBytesPerInputAxisByte = 2;
 constexpr std::size_t kPlanBytesPerOutputAxisByte = 5;
 /// For a latitude or longitude of the input, they have one Tap.
 constexpr std::size_t kPlanBytesPerHorizontalInputCell = 16;
+/// The mask of a box on a native grid has a few ranges in each row.
+constexpr std::size_t kMaskBytesPerRow = 96;
 constexpr std::size_t kTableBytesPerQueryByte = 7;
 /// That of a polygon with the most row crossings. Positions count as coordinates of an axis.
 constexpr std::size_t kMaxQueryTableBytes = 4 * kMebibyte;
@@ -90,6 +93,10 @@ std::size_t get_axis_bytes(const Grid& grid, const Grid& other_grid = {}) {
     }
   }
   return value_count * sizeof(double);
+}
+
+std::size_t get_geometry_bytes(const Grid& grid) {
+  return has_geometry(grid) ? get_geometry(grid).get_bytes().size() : 0;
 }
 
 /// Returns the part of get_axis_bytes() for which no filter keeps a table.
@@ -295,6 +302,9 @@ std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
         auxiliary_bytes + get_schema_bytes(input) + get_schema_bytes(output) +
         get_input_table_bytes(input.grid, output.grid) +
         kPlanBytesPerOutputAxisByte * (get_axis_bytes(output.grid, input.grid) - auxiliary_bytes);
+    if (has_geometry(input.grid) && stage.traits.is_cellwise && stage.traits.removes_cells) {
+      byte_count += kMaskBytesPerRow * input.grid.lat->size();
+    }
     if (stage.traits.joins_columns) {
       // Its tables have an index or a coordinate for each cell of each axis.
       byte_count += get_axis_bytes(input.grid) / 2;
@@ -309,7 +319,7 @@ std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
 
 std::size_t estimate_description_memory_bytes(const QueryPlan& plan) {
   return kDescriptionBytesPerQueryByte * plan.query_text.size() +
-         get_description_bytes(plan.result_schema);
+         get_description_bytes(plan.result_schema) + get_geometry_bytes(plan.result_schema.grid);
 }
 
 std::size_t estimate_document_memory_bytes(const Dataset& dataset, bool has_coordinates) {
@@ -326,12 +336,13 @@ std::size_t estimate_summary_memory_bytes(const Dataset& dataset) {
 
 std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {
   // The factor 2 covers the heap allocation of each element.
-  std::size_t byte_count =
-      get_axis_bytes(dataset.grid) + get_attribute_bytes(dataset.attributes, kStoredCosts) +
-      2 * sizeof(TimeExtent) * dataset.extents.size() +
-      2 * sizeof(VersionStamp) * dataset.version_stamps.size() +
-      sizeof(std::uint64_t) * dataset.step_ids.size() + estimate_page_memory_bytes(dataset) +
-      (dataset.provenance ? dataset.provenance->query_text.size() : 0);
+  std::size_t byte_count = get_axis_bytes(dataset.grid) +
+                           get_attribute_bytes(dataset.attributes, kStoredCosts) +
+                           2 * sizeof(TimeExtent) * dataset.extents.size() +
+                           2 * sizeof(VersionStamp) * dataset.version_stamps.size() +
+                           sizeof(std::uint64_t) * dataset.step_ids.size() +
+                           estimate_page_memory_bytes(dataset) + get_geometry_bytes(dataset.grid) +
+                           (dataset.provenance ? dataset.provenance->query_text.size() : 0);
   for (const DatasetVariable& variable : dataset.variables) {
     byte_count +=
         get_variable_bytes(variable.attributes) + 2 * sizeof(Packing) * variable.packings.size();

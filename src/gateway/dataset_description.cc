@@ -7,6 +7,7 @@
 #include "catalog/records/dataset_changes.h"
 #include "catalog/records/dataset_versions.h"
 #include "grid/axis_kind.h"
+#include "grid/geometry/native_grid.h"
 #include "grid/swath/granule_page.h"
 #include "grid/time_segments.h"
 #include "result/description.h"
@@ -76,6 +77,17 @@ Json describe_swath(const Dataset& dataset) {
           {"tile_counts", Json::array({tiles.lat, tiles.lon})}};
 }
 
+Json describe_geometry(const Grid& grid) {
+  const HorizontalGeometry& geometry = get_geometry(grid);
+  const GeographicExtent extent = find_centre_extent(grid);
+  return {{"grid_mapping", convert_attributes_to_json(geometry.get_grid_mapping())},
+          {"lat", Json::array({extent.south, extent.north})},
+          {"lon", Json::array({extent.west, extent.east})},
+          {"has_stored_areas", geometry.get_header().has_areas != 0},
+          {"has_excluded_cells", geometry.get_header().has_excluded_cells != 0},
+          {"stored_bytes", geometry.get_bytes().size()}};
+}
+
 Json describe_shape(const BlockShape& shape) { return {shape.time, shape.lat, shape.lon}; }
 
 }  // namespace
@@ -125,6 +137,9 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
   if (is_swath(dataset)) {
     description["layout"] = "swath";
     description["swath"] = describe_swath(dataset);
+  }
+  if (has_geometry(dataset.grid)) {
+    description["geometry"] = describe_geometry(dataset.grid);
   }
   for (const DatasetVariable& variable : dataset.variables) {
     description["variables"][variable.name] = {

@@ -11,6 +11,19 @@ constexpr double kSingleCellWidth = 0.01;
 /// A gap at the seam below this fraction of a cell is rounding error of the stored coordinates.
 constexpr double kMaxSeamGapFraction = 0.1;
 
+void complete_horizontal_axis(Axis& axis, const char* name, const char* standard_name,
+                              const char* units) {
+  axis.name = name;
+  axis.attributes["standard_name"] = standard_name;
+  axis.attributes["units"] = units;
+  axis.overlap_tolerance = compute_overlap_tolerance(axis.values, axis.stored_type);
+  if (axis.lower_bounds.empty()) {
+    derive_bounds(axis);
+  }
+}
+
+}  // namespace
+
 void derive_bounds(Axis& axis) {
   const std::vector<double>& values = axis.values;
   const std::size_t last_index = values.size() - 1;
@@ -26,19 +39,6 @@ void derive_bounds(Axis& axis) {
   }
   axis.upper_bounds.push_back(values.back() + last_spacing / 2);
 }
-
-void complete_horizontal_axis(Axis& axis, const char* name, const char* standard_name,
-                              const char* units) {
-  axis.name = name;
-  axis.attributes["standard_name"] = standard_name;
-  axis.attributes["units"] = units;
-  axis.overlap_tolerance = compute_overlap_tolerance(axis.values, axis.stored_type);
-  if (axis.lower_bounds.empty()) {
-    derive_bounds(axis);
-  }
-}
-
-}  // namespace
 
 Axis make_absent_axis(std::string name) {
   return {.name = std::move(name), .is_dimension = false, .values = {0}};

@@ -13,6 +13,9 @@ namespace nearcut {
 /// Returns an axis that is no dimension, with one cell that spans all cells of `axis`.
 [[nodiscard]] Axis make_reduced_axis(const Axis& axis);
 
+/// Sets the bounds to the midpoints between the centres, extended by half a spacing at both ends.
+void derive_bounds(Axis& axis);
+
 /// Each function completes `axis`, of which only `values` (increasing, not empty) is required:
 /// it sets the name, CF attributes and `overlap_tolerance`. Absent bounds become the midpoints
 /// between centres, extended by half a spacing at both ends; a single cell is 0.01 degrees wide.

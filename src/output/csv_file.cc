@@ -11,6 +11,7 @@
 #include "grid/time_units.h"
 #include "memory/block_pool.h"
 #include "output/coordinate_labels.h"
+#include "result/native_coordinates.h"
 
 namespace nearcut {
 namespace {
@@ -106,6 +107,28 @@ bool has_column(const ResultDescription& description, const ResultCoordinate& co
   return !coordinate.is_bounds && description.axes[coordinate.axis_index].is_dimension;
 }
 
+/// Returns the latitude and the longitude of a native grid, or nothing.
+std::span<const ResultVariable> list_native_positions(const ResultDescription& description) {
+  return std::span(description.native_coordinates)
+      .first(std::min<std::size_t>(description.native_coordinates.size(), 2));
+}
+
+std::vector<long double> read_native_positions(const ResultVariable& coordinate,
+                                               const ResultDescription& description,
+                                               IndexRange cells) {
+  const std::int64_t width = description.axes[kLonAxis].size();
+  const std::int64_t map_size = description.axes[kLatAxis].size() * width;
+  std::vector<long double> positions;
+  while (std::ssize(positions) < cells.size()) {
+    const std::int64_t first = (cells.begin + std::ssize(positions)) % map_size;
+    const std::int64_t end = std::min(first + cells.size() - std::ssize(positions), map_size);
+    const std::vector<double> values = read_native_coordinate(
+        coordinate, description, {first / width, divide_rounding_up(end, width)}, {0, width});
+    std::copy_n(&values[first % width], end - first, std::back_inserter(positions));
+  }
+  return positions;
+}
+
 /// Returns the fields of each coordinate that has labels, and none for the others.
 std::vector<std::vector<std::string>> escape_labels(const ResultDescription& description) {
   std::vector<std::vector<std::string>> fields;
@@ -135,11 +158,19 @@ Result<Block> format_rows(const ResultSpool& spool,
     }
   }
   static_assert(std::numeric_limits<long double>::digits >= 64, "it must hold every int64");
-  std::vector<std::vector<long double>> values(description.variables.size());
-  std::vector<bool> are_times(values.size());
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    are_times[index] = holds_times(description.variables[index]);
-    NEARCUT_ASSIGN_OR_RETURN(values[index], spool.read_values<long double>(index, cells));
+  std::vector<std::vector<long double>> values;
+  std::vector<DataType> types;
+  std::vector<bool> are_times;
+  for (const ResultVariable& coordinate : list_native_positions(description)) {
+    values.push_back(read_native_positions(coordinate, description, cells));
+    types.push_back(coordinate.type);
+    are_times.push_back(false);
+    row_bytes += kMaxFieldBytes;
+  }
+  for (std::size_t index = 0; index < description.variables.size(); ++index) {
+    NEARCUT_ASSIGN_OR_RETURN(values.emplace_back(), spool.read_values<long double>(index, cells));
+    types.push_back(description.variables[index].type);
+    are_times.push_back(holds_times(description.variables[index]));
   }
   Block text(cells.size() * row_bytes);
   char* const begin = reinterpret_cast<char*>(text.data());
@@ -155,7 +186,7 @@ Result<Block> format_rows(const ResultSpool& spool,
       end = are_times[index] && std::abs(value) < kMaxTimeSeconds
                 ? end + format_time_value(description.calendar, static_cast<double>(value))
                             .copy(end, kMaxFieldBytes - 1)
-                : format_number(value, description.variables[index].type, end);
+                : format_number(value, types[index], end);
       *end++ = ',';
     }
     // Readers skip blank lines.
@@ -177,6 +208,9 @@ Status write_csv_file(const ResultSpool& spool, const File& file, std::int64_t m
     if (has_column(description, coordinate)) {
       headings.push_back(escape_text(coordinate.variable.name));
     }
+  }
+  for (const ResultVariable& coordinate : list_native_positions(description)) {
+    headings.push_back(coordinate.name);
   }
   for (const ResultVariable& variable : description.variables) {
     headings.push_back(escape_text(variable.name));

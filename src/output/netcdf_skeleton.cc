@@ -17,6 +17,7 @@
 #include "output/coordinate_labels.h"
 #include "output/file_conventions.h"
 #include "result/direct_write.h"
+#include "result/native_coordinates.h"
 #include "sources/netcdf_library.h"
 
 namespace nearcut {
@@ -102,24 +103,50 @@ std::uint64_t get_values_offset(Hdf5Scope& scope, hid_t dataset) {
 class SkeletonBuilder {
  public:
   SkeletonBuilder(Hdf5Scope& scope, const ResultDescription& description,
-                  const std::filesystem::path& path)
-      : scope_(scope),
-        description_{.axes = description.axes,
-                     .variables = description.variables,
-                     .attributes = description.attributes} {
+                  const std::filesystem::path& path, bool is_compressed)
+      : scope_(scope), is_compressed_(is_compressed), description_(description) {
     const hid_t properties = create_ordered_properties(H5P_FILE_CREATE);
     scope_.check_result(H5Pset_link_creation_order(properties, kCreationOrderFlags));
     file_ = scope_.adopt_identifier(
         H5Fcreate(path.c_str(), H5F_ACC_EXCL, properties, create_access_properties(scope_)));
-    const std::optional<ResultVariable> mapping = extract_grid_mapping(description_);
+    const ResultVariable mapping = extract_grid_mapping(description_);
     write_attributes(file_, description_.attributes, DataType::float64);
     for (const ResultCoordinate& coordinate : description.coordinates) {
       add_coordinate(coordinate);
     }
-    if (mapping) {
-      constexpr double kValue = 0;
-      write_values(create_variable(*mapping, {}, create_ordered_properties(H5P_DATASET_CREATE)),
-                   &kValue);
+    for (const ResultVariable& coordinate : description.native_coordinates) {
+      add_native_coordinate(coordinate);
+    }
+    constexpr double kValue = 0;
+    write_values(create_variable(mapping, {}, create_ordered_properties(H5P_DATASET_CREATE)),
+                 &kValue);
+  }
+
+  void add_native_coordinate(const ResultVariable& coordinate) {
+    const std::vector<std::int64_t> shape = get_native_shape(coordinate, description_);
+    if (coordinate.dimensions.back() == kCornerDimension) {
+      add_plain_dimension(kCornerDimension, shape.back());
+    }
+    std::vector<hsize_t> band(shape.begin(), shape.end());
+    band.front() = std::min(shape.front(), kNativeBandRowCount);
+    const hid_t properties = create_ordered_properties(H5P_DATASET_CREATE);
+    if (is_compressed_) {
+      scope_.check_result(H5Pset_chunk(properties, static_cast<int>(band.size()), band.data()));
+      scope_.check_result(H5Pset_shuffle(properties));
+      scope_.check_result(H5Pset_deflate(properties, kOutputCompressionLevel));
+    }
+    const hid_t dataset = create_variable(coordinate, {shape.begin(), shape.end()}, properties);
+    const hid_t file_space = scope_.adopt_identifier(H5Dget_space(dataset));
+    std::vector<hsize_t> origin(shape.size());
+    for (std::int64_t row = 0; row < shape.front(); row += kNativeBandRowCount) {
+      const IndexRange rows{row, std::min(row + kNativeBandRowCount, shape.front())};
+      origin.front() = row;
+      band.front() = rows.size();
+      scope_.check_result(H5Sselect_hyperslab(file_space, H5S_SELECT_SET, origin.data(), nullptr,
+                                              band.data(), nullptr));
+      scope_.check_result(
+          H5Dwrite(dataset, H5T_NATIVE_DOUBLE, create_space(band), file_space, H5P_DEFAULT,
+                   read_native_coordinate(coordinate, description_, rows, {0, shape[1]}).data()));
     }
   }
 
@@ -127,7 +154,7 @@ class SkeletonBuilder {
   void add_coordinate(const ResultCoordinate& coordinate) {
     const std::vector<std::int64_t> shape = description_.get_coordinate_shape(coordinate);
     if (coordinate.is_bounds) {
-      add_bounds_dimension();
+      add_plain_dimension(kBoundsDimension, 2);
     }
     if (const std::optional<LabelledCoordinate> labelled = find_labels(coordinate)) {
       add_labels(*labelled);
@@ -143,7 +170,7 @@ class SkeletonBuilder {
                  coordinate.values.data());
   }
 
-  hid_t add_data_variable(std::size_t variable_index, bool is_compressed) {
+  hid_t add_data_variable(std::size_t variable_index) {
     const ResultVariable& variable = description_.variables[variable_index];
     std::vector<hsize_t> shape;
     std::vector<hsize_t> chunk_shape;
@@ -154,14 +181,14 @@ class SkeletonBuilder {
       }
     }
     const hid_t properties = create_ordered_properties(H5P_DATASET_CREATE);
-    if (is_compressed) {
+    if (is_compressed_) {
       scope_.check_result(H5Pset_shuffle(properties));
       scope_.check_result(H5Pset_deflate(properties, kOutputCompressionLevel));
     } else {
       scope_.check_result(H5Pset_alloc_time(properties, H5D_ALLOC_TIME_EARLY));
     }
     scope_.check_result(H5Pset_fill_time(properties, H5D_FILL_TIME_NEVER));
-    if (chunk_shape != shape || is_compressed) {
+    if (chunk_shape != shape || is_compressed_) {
       // In the 1.10 format, unfiltered chunks that are allocated early form one array, which the
       // specification calls the implicit index.
       scope_.check_result(H5Fset_libver_bounds(file_, H5F_LIBVER_V110, H5F_LIBVER_V110));
@@ -238,13 +265,15 @@ class SkeletonBuilder {
     dimensions_[name] = dataset;
   }
 
-  void add_bounds_dimension() {
-    const std::string name(kBoundsDimension);
+  /// Adds a dimension without a coordinate, unless it exists.
+  void add_plain_dimension(std::string_view dimension_name, hsize_t size) {
+    const std::string name(dimension_name);
     if (!dimensions_.contains(name)) {
       // The NetCDF-4 format prescribes this scale name.
-      define_dimension(create_variable({.name = name, .type = DataType::float32}, {2},
-                                       create_ordered_properties(H5P_DATASET_CREATE)),
-                       name, "This is a netCDF dimension but not a netCDF variable.         2");
+      define_dimension(
+          create_variable({.name = name, .type = DataType::float32}, {size},
+                          create_ordered_properties(H5P_DATASET_CREATE)),
+          name, fmt::format("This is a netCDF dimension but not a netCDF variable.{:10}", size));
     }
   }
 
@@ -281,6 +310,7 @@ class SkeletonBuilder {
   }
 
   Hdf5Scope& scope_;
+  const bool is_compressed_;
   ResultDescription description_;
   hid_t file_ = H5I_INVALID_HID;
   std::map<std::string, hid_t> dimensions_;
@@ -291,11 +321,10 @@ class SkeletonBuilder {
 Result<std::vector<std::uint64_t>> create_netcdf_skeleton(const ResultDescription& description,
                                                           const std::filesystem::path& path) {
   Hdf5Scope scope("create", path);
-  SkeletonBuilder builder(scope, description, path);
+  SkeletonBuilder builder(scope, description, path, /*is_compressed=*/false);
   std::vector<std::uint64_t> offsets;
   for (std::size_t index = 0; index < description.variables.size(); ++index) {
-    offsets.push_back(
-        get_values_offset(scope, builder.add_data_variable(index, /*is_compressed=*/false)));
+    offsets.push_back(get_values_offset(scope, builder.add_data_variable(index)));
   }
   NEARCUT_RETURN_IF_ERROR(scope.close());
   return offsets;
@@ -319,10 +348,10 @@ Status write_compressed_netcdf(const ResultDescription& description,
                                const std::filesystem::path& path,
                                const CompressedChunkSource& produce_chunks) {
   Hdf5Scope scope("write", path);
-  SkeletonBuilder builder(scope, description, path);
+  SkeletonBuilder builder(scope, description, path, /*is_compressed=*/true);
   std::vector<hid_t> datasets;
   for (std::size_t index = 0; index < description.variables.size(); ++index) {
-    datasets.push_back(builder.add_data_variable(index, /*is_compressed=*/true));
+    datasets.push_back(builder.add_data_variable(index));
   }
   const Status status = produce_chunks([&](const CompressedChunk& chunk) {
     std::vector<hsize_t> origin;

@@ -12,6 +12,7 @@
 #include "output/file_conventions.h"
 #include "output/output_chunks.h"
 #include "output/zarr_metadata.h"
+#include "result/native_coordinates.h"
 
 namespace nearcut {
 namespace {
@@ -32,17 +33,19 @@ class ZarrWriter final : public ResultWriter {
       : description_(std::move(description)), root_(std::move(root)) {}
 
   Status create_store(bool is_compressed) {
-    const std::optional<ResultVariable> mapping = extract_grid_mapping(description_);
+    const ResultVariable mapping = extract_grid_mapping(description_);
     Json metadata = describe_zarr_group(description_.attributes);
     NEARCUT_RETURN_IF_ERROR(create_directory(""));
     for (const ResultCoordinate& coordinate : description_.coordinates) {
       NEARCUT_RETURN_IF_ERROR(add_coordinate(coordinate, metadata));
     }
-    if (mapping) {
-      constexpr std::array<std::int32_t, 1> kValue{};
-      NEARCUT_RETURN_IF_ERROR(add_array(*mapping, {}, {}, nullptr, metadata));
-      NEARCUT_RETURN_IF_ERROR(
-          write_key(get_chunk_key(*mapping, {}), std::as_bytes(std::span(kValue))));
+    for (const ResultVariable& coordinate : description_.native_coordinates) {
+      NEARCUT_RETURN_IF_ERROR(add_native_coordinate(coordinate, metadata));
+    }
+    NEARCUT_RETURN_IF_ERROR(add_array(mapping, {}, {}, nullptr, metadata));
+    NEARCUT_RETURN_IF_ERROR(write_values(mapping, {}, {0}));
+    if (const std::string sidecar = format_gdal_sidecar(description_, mapping); !sidecar.empty()) {
+      NEARCUT_RETURN_IF_ERROR(write_key(kGdalSidecarKey, as_byte_span(sidecar)));
     }
     for (std::size_t index = 0; index < description_.variables.size(); ++index) {
       NEARCUT_RETURN_IF_ERROR(add_data_variable(index, metadata));
@@ -138,9 +141,30 @@ class ZarrWriter final : public ResultWriter {
       return write_key(key, std::as_bytes(std::span(texts.characters)));
     }
     NEARCUT_RETURN_IF_ERROR(add_array(coordinate.variable, shape, shape, nullptr, metadata));
-    return visit_data_type(coordinate.variable.type, [&]<typename T>(T) {
-      const std::vector<T> values(coordinate.values.begin(), coordinate.values.end());
-      return write_key(key, std::as_bytes(std::span(values)));
+    return write_values(coordinate.variable, Shape(shape.size(), 0), coordinate.values);
+  }
+
+  Status add_native_coordinate(const ResultVariable& coordinate, Json& metadata) {
+    const Shape shape = get_native_shape(coordinate, description_);
+    Shape band = shape;
+    band.front() = std::min(shape.front(), kNativeBandRowCount);
+    NEARCUT_RETURN_IF_ERROR(add_array(coordinate, shape, band, nullptr, metadata));
+    Shape position(shape.size(), 0);
+    for (std::int64_t row = 0; row < shape.front(); row += band.front(), ++position.front()) {
+      const IndexRange rows{row, std::min(row + band.front(), shape.front())};
+      std::vector<double> values =
+          read_native_coordinate(coordinate, description_, rows, {0, shape[1]});
+      values.resize(values.size() / rows.size() * band.front());
+      NEARCUT_RETURN_IF_ERROR(write_values(coordinate, position, values));
+    }
+    return {};
+  }
+
+  Status write_values(const ResultVariable& variable, const Shape& position,
+                      const std::vector<double>& values) {
+    return visit_data_type(variable.type, [&]<typename T>(T) {
+      const std::vector<T> converted(values.begin(), values.end());
+      return write_key(get_chunk_key(variable, position), std::as_bytes(std::span(converted)));
     });
   }
 

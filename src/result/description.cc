@@ -6,9 +6,11 @@
 #include <utility>
 
 #include "grid/axis_kind.h"
+#include "grid/geometry/horizontal_geometry.h"
 #include "grid/swath/granule_page.h"
 #include "grid/time_units.h"
 #include "result/chunk_sizes.h"
+#include "result/native_coordinates.h"
 #include "result/output_attributes.h"
 
 namespace nearcut {
@@ -90,6 +92,9 @@ std::string list_non_dimension_coordinates(const ResultDescription& description)
       names += (names.empty() ? "" : " ") + variable.name;
     }
   }
+  if (description.native_grid) {
+    names += names.empty() ? "lat lon" : " lat lon";
+  }
   return names;
 }
 
@@ -130,6 +135,10 @@ ResultVariable make_data_variable(const StreamVariable& source,
       std::ranges::count(kPositionNames, source.name) == 0) {
     variable.attributes["coordinates"] = "time lat lon";
   }
+  if (std::ranges::count(description.native_coordinates, kCellAreaName, &ResultVariable::name) >
+      0) {
+    variable.attributes["cell_measures"] = fmt::format("area: {}", kCellAreaName);
+  }
   return variable;
 }
 
@@ -151,8 +160,10 @@ Status check_unique_names(const ResultDescription& description) {
   for (const ResultCoordinate& coordinate : description.coordinates) {
     names.insert(coordinate.variable.name);
   }
-  for (const ResultVariable& variable : description.variables) {
-    names.insert(variable.name);
+  for (const auto* variables : {&description.variables, &description.native_coordinates}) {
+    for (const ResultVariable& variable : *variables) {
+      names.insert(variable.name);
+    }
   }
   if (const auto duplicate = std::ranges::adjacent_find(names); duplicate != names.end()) {
     return make_error(ErrorCode::invalid_argument,
@@ -220,9 +231,19 @@ Result<ResultDescription> describe_result(ResultOrigin origin, const Schema& sch
   ResultDescription description{.origin = std::move(origin), .calendar = grid.calendar};
   description.attributes = make_global_attributes(description.origin);
   for (std::size_t index = 0; index < kResultAxisCount; ++index) {
-    description.axes[index] = {axes[index]->name, axes[index]->is_dimension,
-                               std::move(*edges[index])};
-    add_coordinates(*axes[index], index, description);
+    const std::optional<Axis> renamed = axes[index]->geometry
+                                            ? std::optional(name_native_axis(*axes[index], schema))
+                                            : std::nullopt;
+    const Axis& axis = renamed ? *renamed : *axes[index];
+    description.axes[index] = {axis.name, axis.is_dimension, std::move(*edges[index])};
+    add_coordinates(axis, index, description);
+    if (renamed && !axis.geometry->get_grid_mapping().empty()) {
+      description.coordinates[description.coordinates.size() - 2].variable.attributes["axis"] =
+          index == kLatAxis ? "Y" : "X";
+    }
+  }
+  if (has_geometry(grid)) {
+    add_native_coordinates(schema, description);
   }
   choose_chunk_sizes(description.axes);
   for (const StreamVariable& variable : schema.variables) {

@@ -77,6 +77,10 @@ struct ResultDescription {
   /// Each has every axis that is a dimension.
   std::vector<ResultVariable> variables;
   Attributes attributes;
+  /// Present for a native grid. Only the sizes and the geometry of its rows and columns are set.
+  std::optional<Grid> native_grid;
+  /// See result/native_coordinates.h.
+  std::vector<ResultVariable> native_coordinates;
 
   [[nodiscard]] std::int64_t get_segment_count() const;
   /// Result segments are numbered in row-major order.

@@ -1,5 +1,5 @@
 // The payload of a description frame: the uint32 size of a JSON document, that document, and the
-// float64 values of each coordinate in turn.
+// float64 values of each coordinate in turn. A native grid adds its geometry, padded to 8 bytes.
 
 #include <algorithm>
 #include <cmath>
@@ -7,8 +7,10 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "grid/geometry/native_grid.h"
 #include "result/description.h"
 #include "result/json_document.h"
+#include "result/native_coordinates.h"
 
 namespace nearcut {
 namespace {
@@ -115,6 +117,47 @@ Result<ResultCoordinate> parse_coordinate(const Json& object, const ResultDescri
   return coordinate;
 }
 
+Status parse_geometry(const Json& object, ByteSpan bytes, ResultDescription& description) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto geometry,
+                           HorizontalGeometry::parse(std::string(as_string_view(bytes)),
+                                                     parse_attributes(object.at("grid_mapping"))));
+  const auto make_axis = [&](AxisKind kind, std::int64_t size, const char* offset_key) {
+    return std::make_shared<Axis>(
+        Axis{.name = std::string(get_axis_name(kind)),
+             .values = std::vector<double>(size),
+             .geometry = geometry,
+             .geometry_offset = object.at(offset_key).get<std::int64_t>()});
+  };
+  const GeometryHeader& header = geometry->get_header();
+  const auto& axes = description.axes;
+  if (axes[kLatAxis].size() > header.row_count || axes[kLonAxis].size() > header.column_count) {
+    return make_description_error("its axes exceed its geometry");
+  }
+  const Grid grid{.lat = make_axis(AxisKind::y, axes[kLatAxis].size(), "row_offset"),
+                  .lon = make_axis(AxisKind::x, axes[kLonAxis].size(), "column_offset")};
+  NEARCUT_RETURN_IF_ERROR(validate_geometry(grid));
+  description.native_grid = grid;
+  for (const Json& coordinate : object.at("coordinates")) {
+    NEARCUT_ASSIGN_OR_RETURN(description.native_coordinates.emplace_back(),
+                             parse_variable(coordinate));
+    if (!is_native_coordinate(description.native_coordinates.back(), description)) {
+      return make_description_error("its geometry has an unknown coordinate");
+    }
+  }
+  return {};
+}
+
+Json convert_geometry_to_json(const Grid& grid, const std::vector<ResultVariable>& coordinates) {
+  Json object = {
+      {"row_offset", grid.lat->geometry_offset},
+      {"column_offset", grid.lon->geometry_offset},
+      {"grid_mapping", convert_attributes_to_json(get_geometry(grid).get_grid_mapping())}};
+  for (const ResultVariable& coordinate : coordinates) {
+    object["coordinates"].push_back(convert_variable_to_json(coordinate));
+  }
+  return object;
+}
+
 Result<ResultDescription> parse_document(const Json& document, ByteSpan value_bytes) {
   ResultDescription description;
   description.origin = parse_origin(document);
@@ -129,6 +172,9 @@ Result<ResultDescription> parse_document(const Json& document, ByteSpan value_by
   for (const Json& object : document.at("variables")) {
     NEARCUT_ASSIGN_OR_RETURN(auto variable, parse_variable(object));
     description.variables.push_back(std::move(variable));
+  }
+  if (document.contains("geometry")) {
+    NEARCUT_RETURN_IF_ERROR(parse_geometry(document.at("geometry"), value_bytes, description));
   }
   if (description.variables.empty()) {
     return make_description_error("it has no variables");
@@ -182,6 +228,10 @@ std::string serialize_description(const ResultDescription& description) {
   for (const ResultVariable& variable : description.variables) {
     document["variables"].push_back(convert_variable_to_json(variable));
   }
+  if (description.native_grid) {
+    document["geometry"] =
+        convert_geometry_to_json(*description.native_grid, description.native_coordinates);
+  }
 
   const std::string text = format_json(std::exchange(document, {}));
   const auto text_bytes = static_cast<std::uint32_t>(text.size());
@@ -189,6 +239,13 @@ std::string serialize_description(const ResultDescription& description) {
   payload += text;
   for (const ResultCoordinate& coordinate : description.coordinates) {
     payload += as_string_view(std::as_bytes(std::span(coordinate.values)));
+  }
+  if (description.native_grid) {
+    // Prepending to the tiles, which have spare capacity, avoids a second copy of them.
+    std::string tiles =
+        serialize_used_tiles(*description.native_grid, payload.size() + sizeof(double));
+    tiles.resize(round_up(tiles.size(), sizeof(double)));
+    return std::move(tiles.insert(0, payload));
   }
   return payload;
 }

@@ -1,4 +1,4 @@
-add_nearcut_module(sources nearcut_storage)
+add_nearcut_module(sources nearcut_filters nearcut_storage)
 link_pkg_config_packages(sources blosc libdeflate liblz4 libzstd)
 # At -O2, GCC does not vectorize the loop that undoes the byte shuffle.
 set_source_files_properties(array/source_chunk.cc PROPERTIES COMPILE_OPTIONS -O3)
@@ -12,3 +12,4 @@ foreach(name libhdf5_hl.a libhdf5.a sz z)
   target_link_libraries(nearcut_sources PUBLIC ${${name}_LIBRARY})
 endforeach()
 define_library_soname(netcdf_library.cc netcdf)
+define_library_soname(native/projection.cc proj)

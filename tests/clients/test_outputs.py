@@ -96,9 +96,8 @@ def test_reduced_time_is_a_scalar_coordinate_with_bounds(write_output):
 
 
 def test_csv_holds_the_netcdf_values(write_output, flags):
-    dataset = (
-        xr.load_dataset(write_output("out.nc", *flags)).drop_dims("bnds").reset_coords(drop=True)
-    )
+    dataset = xr.load_dataset(write_output("out.nc", *flags), drop_variables="crs")
+    dataset = dataset.drop_dims("bnds").reset_coords(drop=True)
     expected = dataset.to_dataframe(next(iter(dataset.values())).dims).reset_index()
 
     table = pd.read_csv(write_output("out.csv", *flags))

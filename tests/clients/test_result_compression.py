@@ -78,7 +78,7 @@ def list_buffers(buffers):
 
 
 def get_variable_bytes(result):
-    names = [name for name in result.data_vars if not name.endswith("_bnds")]
+    names = [name for name in result.data_vars if not name.endswith(("_bnds", "crs"))]
     return {name: result[name].values.tobytes() for name in names}
 
 

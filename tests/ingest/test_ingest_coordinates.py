@@ -17,7 +17,7 @@ def make_field():
 
 
 @pytest.mark.parametrize("name", ["geolat", "geolon"])
-def test_nominal_axes_of_a_curvilinear_grid_are_refused(archive, name):
+def test_nominal_axes_of_a_curvilinear_grid_give_way_to_its_positions(archive, name):
     source = make_source()[["wind"]]
     lon, lat = np.meshgrid(source.lon % 360, source.lat)
     source = source.assign_coords(
@@ -25,17 +25,20 @@ def test_nominal_axes_of_a_curvilinear_grid_are_refused(archive, name):
     )
     archive.write_source(source)
     archive.ingest_files()
+    assert archive.query_values().lat.ndim == 1
     source[name].values[-1, -1] += 25
     archive.write_source(source, encoding={name: {"chunksizes": (4, 5)}})
-    archive.assert_refused("curvilinear", name, options=["--replace"])
+    archive.ingest_files("--replace")
+    result = archive.query_values().sortby("y")
+    np.testing.assert_array_equal(result[name.removeprefix("geo")], source[name].sortby("lat"))
 
 
-def test_rotated_grid_with_an_extended_grid_mapping_is_refused(archive):
+def test_rotated_grid_with_an_extended_grid_mapping_needs_its_pole(archive):
     mapping = {"grid_mapping_name": "rotated_latitude_longitude"}
     source = make_series([0]).assign(pole=((), 0, mapping))
     source.v.attrs["grid_mapping"], source.lat.attrs["units"] = "pole: lat lon", "degrees"
     archive.write_source(source)
-    archive.assert_refused("rotated grid")
+    archive.assert_refused("grid mapping 'pole'", "grid_north_pole_latitude")
 
 
 def test_file_name_gives_the_time_of_day(archive):

@@ -224,13 +224,13 @@ def test_p39_angles_are_converted_to_degrees_north_and_east(archive):
     assert_array_equal(result.quality, source.quality[..., ::-1])
 
 
-def test_rotated_grid_with_ordinary_names_is_refused(archive):
+def test_rotated_grid_with_ordinary_names_needs_its_pole(archive):
     source = make_series([0]).assign(
         pole=((), 0, {"grid_mapping_name": "rotated_latitude_longitude"})
     )
     source.v.attrs["grid_mapping"], source.lat.attrs["units"] = "pole", "degrees"
     archive.write_source(source)
-    archive.assert_refused("rotated grid")
+    archive.assert_refused("grid mapping 'pole'", "grid_north_pole_latitude")
 
 
 def test_p40_variables_that_are_left_out_are_named(archive):

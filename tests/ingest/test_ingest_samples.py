@@ -7,7 +7,7 @@ import pytest
 import xarray as xr
 
 from harness.cf_checker import list_cf_findings
-from harness.testing.ingest import assert_ingest_refused, decode_sources, get_dates, query_subset
+from harness.testing.ingest import decode_sources, get_dates, query_subset
 
 AXIS_NAMES = {"latitude": "lat", "longitude": "lon", "zlev": "level", "depth": "level"}
 
@@ -105,10 +105,3 @@ def test_output_of_a_sample_passes_the_cf_checker_and_opens_in_cdo(
 
     assert list_cf_findings(tmp_path / "out.nc") == []
     assert b"lonlat" in subprocess.check_output(["cdo", "-s", "sinfon", tmp_path / "out.nc"])
-
-
-def test_curvilinear_sample_is_refused_with_its_cause(cluster, dataset_name, samples_directory):
-    path = samples_directory / "nemo_curvilinear.nc"
-    assert_ingest_refused(
-        cluster, dataset_name, [path], path.name, "is curvilinear", "nav_lat(y, x)"
-    )

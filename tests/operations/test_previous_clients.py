@@ -38,7 +38,8 @@ def query(cluster):
 
 def assert_output_equals(path, cluster, query):
     output = xr.load_dataset(path, decode_times=False, decode_timedelta=False)
-    xr.testing.assert_equal(output, cluster.query(query))
+    # Clients of 0.2.0 state no coordinate system.
+    xr.testing.assert_equal(output, cluster.query(query).drop_vars("crs"))
 
 
 @pytest.mark.skipif(

@@ -173,7 +173,7 @@ def expected_results(cluster):
 
 
 def list_outputs(result):
-    return [name for name in result.data_vars if not name.endswith("_bnds")]
+    return [name for name in result.data_vars if not name.endswith(("_bnds", "crs"))]
 
 
 def test_every_built_in_filter_has_a_case(cluster):

@@ -4,6 +4,7 @@
 #include "catalog/records/dataset.pb.h"
 #include "catalog/records/dataset_validation.h"
 #include "catalog/records/granule_page_codec.h"
+#include "grid/geometry/native_grid.h"
 #include "grid/metadata_corrections.h"
 #include "grid/name_conventions.h"
 #include "grid/step_ids.h"
@@ -145,6 +146,13 @@ std::string encode_header(const Dataset& dataset) {
   encode_axis(*grid.level, grid.level->size(), *header.mutable_level());
   encode_axis(*grid.lat, grid.lat->size(), *header.mutable_lat());
   encode_axis(*grid.lon, grid.lon->size(), *header.mutable_lon());
+  if (has_geometry(grid)) {
+    stored::Geometry& geometry = *header.mutable_geometry();
+    geometry.set_tiles(serialize_used_tiles(grid));
+    encode_attributes(get_geometry(grid).get_grid_mapping(), *geometry.mutable_grid_mapping());
+    geometry.set_row_offset(grid.lat->geometry_offset);
+    geometry.set_column_offset(grid.lon->geometry_offset);
+  }
   for (const DatasetVariable& variable : dataset.variables) {
     stored::Variable& encoded = *header.add_variables();
     encoded.set_name(variable.name);
@@ -183,14 +191,25 @@ Result<stored::Header> parse_header(const std::string& blob) {
   return header;
 }
 
-Result<Dataset> decode_header(const stored::Header& header) {
+Result<Dataset> decode_header(stored::Header header) {
   Dataset dataset;
   dataset.uuid = header.uuid();
   NEARCUT_ASSIGN_OR_RETURN(dataset.grid.calendar, parse_calendar(header.calendar()));
   NEARCUT_ASSIGN_OR_RETURN(dataset.grid.time, decode_axis(header.time()));
   NEARCUT_ASSIGN_OR_RETURN(dataset.grid.level, decode_axis(header.level()));
-  NEARCUT_ASSIGN_OR_RETURN(dataset.grid.lat, decode_axis(header.lat()));
-  NEARCUT_ASSIGN_OR_RETURN(dataset.grid.lon, decode_axis(header.lon()));
+  NEARCUT_ASSIGN_OR_RETURN(const std::shared_ptr<Axis> lat, decode_axis(header.lat()));
+  NEARCUT_ASSIGN_OR_RETURN(const std::shared_ptr<Axis> lon, decode_axis(header.lon()));
+  if (header.has_geometry()) {
+    stored::Geometry& geometry = *header.mutable_geometry();
+    NEARCUT_ASSIGN_OR_RETURN(lat->geometry,
+                             HorizontalGeometry::parse(std::move(*geometry.mutable_tiles()),
+                                                       decode_attributes(geometry.grid_mapping())));
+    lon->geometry = lat->geometry;
+    lat->geometry_offset = geometry.row_offset();
+    lon->geometry_offset = geometry.column_offset();
+  }
+  dataset.grid.lat = lat;
+  dataset.grid.lon = lon;
   for (const stored::Variable& encoded : header.variables()) {
     DatasetVariable& variable = dataset.variables.emplace_back();
     variable.name = encoded.name();
@@ -389,8 +408,9 @@ Result<Dataset> assemble_dataset_from_blobs(const std::string& name, std::int64_
   if (blobs.empty()) {
     return make_error(ErrorCode::invalid_argument, "dataset '{}' has no header", name);
   }
-  NEARCUT_ASSIGN_OR_RETURN(const stored::Header header, parse_header(blobs.front()));
-  NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, decode_header(header));
+  NEARCUT_ASSIGN_OR_RETURN(stored::Header header, parse_header(blobs.front()));
+  const std::uint32_t format_version = header.format_version();
+  NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, decode_header(std::move(header)));
   dataset.name = name;
   dataset.version = version;
   auto time = std::make_shared<Axis>(*dataset.grid.time);
@@ -411,7 +431,7 @@ Result<Dataset> assemble_dataset_from_blobs(const std::string& name, std::int64_
   if (needs_correction) {
     correct_time_axis(dataset.grid.calendar, *time);
   }
-  if (header.format_version() < kFirstVersionWithMeaning) {
+  if (format_version < kFirstVersionWithMeaning) {
     std::ranges::for_each(dataset.variables, infer_variable_meaning);
     if (std::ranges::count(dataset.variables, "quality_level", &DatasetVariable::name) > 0) {
       dataset.quality_variable_name = "quality_level";

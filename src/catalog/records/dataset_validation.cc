@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "grid/axis_kind.h"
+#include "grid/geometry/native_grid.h"
 #include "grid/swath/granule_page.h"
 #include "grid/time_segments.h"
 #include "grid/type_widening.h"
@@ -70,7 +71,7 @@ Status validate_grid(const Grid& grid) {
     return make_error(ErrorCode::invalid_argument, "cell_count={} exceeds the limit of {}",
                       cell_count, kMaxCellCount);
   }
-  return {};
+  return validate_geometry(grid);
 }
 
 /// The first packing and extent are those of step 0, or of the last omitted step.
@@ -207,6 +208,13 @@ bool has_same_cells(const Axis& left, const Axis& right) {
   return get_cells(left) == get_cells(right);
 }
 
+bool have_same_tiles(const Grid& left, const Grid& right) {
+  return !has_geometry(left) || !has_geometry(right) ||
+         (left.lat->geometry_offset == right.lat->geometry_offset &&
+          left.lon->geometry_offset == right.lon->geometry_offset &&
+          serialize_used_tiles(left) == serialize_used_tiles(right));
+}
+
 Status validate_removal(const Dataset& base, const DatasetChange& change) {
   IndexRange remaining{0, get_step_count(base)};
   std::int64_t removed_count = 0;
@@ -286,7 +294,11 @@ std::string_view find_absent_contents(const Dataset& existing, const Dataset& re
   if (is_swath(existing)) {
     return count_swath_pixels(replacement) < count_swath_pixels(existing) ? "pixels" : "";
   }
-  return std::ranges::all_of(std::array{&Grid::level, &Grid::lat, &Grid::lon}, has_all_values)
+  return std::ranges::all_of(std::array{&Grid::level, &Grid::lat, &Grid::lon}, has_all_values) &&
+                 (!has_geometry(existing.grid) ||
+                  replacement.grid.lat->size() * replacement.grid.lon->size() >
+                      existing.grid.lat->size() * existing.grid.lon->size() ||
+                  check_same_geometry(existing.grid, replacement.grid))
              ? ""
              : "grid cells";
 }
@@ -334,9 +346,10 @@ Status validate_change(const Dataset& base, const DatasetChange& change) {
       {"layout", base.layout.segment_shape == appended.layout.segment_shape &&
                      base.layout.chunk_shape == appended.layout.chunk_shape &&
                      base.layout.run_length == appended.layout.run_length},
-      {"grid",
-       base.grid.calendar == grid.calendar && has_same_cells(*base.grid.level, *grid.level) &&
-           has_same_cells(*base.grid.lat, *grid.lat) && has_same_cells(*base.grid.lon, *grid.lon)},
+      {"grid", base.grid.calendar == grid.calendar &&
+                   has_same_cells(*base.grid.level, *grid.level) &&
+                   has_same_cells(*base.grid.lat, *grid.lat) &&
+                   has_same_cells(*base.grid.lon, *grid.lon) && have_same_tiles(base.grid, grid)},
       {"time axis", (base.grid.time->is_dimension || !base.grid.time->lower_bounds.empty()) &&
                         grid.time->is_dimension && base.grid.time->name == grid.time->name &&
                         base.grid.time->lower_bounds.empty() == grid.time->lower_bounds.empty()},

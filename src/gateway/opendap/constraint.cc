@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "result/native_coordinates.h"
 #include "service/path_parameters.h"
 
 namespace nearcut {
@@ -72,6 +73,14 @@ std::vector<DapArray> list_dap_arrays(const ResultDescription& description) {
   for (const ResultCoordinate& coordinate : description.coordinates) {
     arrays.push_back({&coordinate.variable, &coordinate});
     for (const std::int64_t size : description.get_coordinate_shape(coordinate)) {
+      arrays.back().slices.push_back({.count = size});
+    }
+    // The grid mapping is a scalar of no axis.
+    arrays.back().slices.resize(coordinate.variable.dimensions.size());
+  }
+  for (const ResultVariable& coordinate : description.native_coordinates) {
+    arrays.push_back({.variable = &coordinate, .native_description = &description});
+    for (const std::int64_t size : get_native_shape(coordinate, description)) {
       arrays.back().slices.push_back({.count = size});
     }
   }

@@ -16,6 +16,8 @@ struct DapArray {
   /// Null for a data variable.
   const ResultCoordinate* coordinate = nullptr;
   std::vector<IndexSlice> slices;
+  /// Set instead of `coordinate` for an element of its `native_coordinates`.
+  const ResultDescription* native_description = nullptr;
 
   /// Saturates at 2^53.
   [[nodiscard]] std::uint64_t get_element_count() const;

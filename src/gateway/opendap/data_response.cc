@@ -5,6 +5,7 @@
 #include "gateway/opendap/documents.h"
 #include "gateway/opendap/xdr.h"
 #include "gateway/stored_body.h"
+#include "result/native_coordinates.h"
 
 namespace nearcut {
 namespace {
@@ -42,6 +43,38 @@ Status write_coordinate(const File& file, std::uint64_t offset, const DapArray& 
   });
 }
 
+/// Decodes a few rows at a time, since no reservation covers them.
+Status write_native_coordinate(const File& file, std::uint64_t offset, const DapArray& array) {
+  constexpr std::int64_t kMaxBandCellCount = 32768;
+  const IndexSlice rows = array.slices[0];
+  const IndexSlice columns = array.slices[1];
+  const IndexSlice corners = array.slices.size() > 2 ? array.slices[2] : IndexSlice{};
+  const IndexRange width{columns.first, columns.get_index(columns.count - 1) + 1};
+  const std::int64_t band_size =
+      std::max<std::int64_t>(kMaxBandCellCount / (width.size() * rows.stride), 1);
+  return visit_data_type(array.variable->type, [&]<typename T>(T) -> Status {
+    for (std::int64_t first = 0; first < rows.count; first += band_size) {
+      const std::int64_t end = std::min(first + band_size, rows.count);
+      const IndexRange band{rows.get_index(first), rows.get_index(end - 1) + 1};
+      const std::vector<double> values =
+          read_native_coordinate(*array.variable, *array.native_description, band, width);
+      const std::int64_t depth = std::ssize(values) / (band.size() * width.size());
+      std::vector<XdrWord<T>> words;
+      for (std::int64_t cell = 0; cell < (end - first) * columns.count; ++cell) {
+        const std::int64_t index = cell / columns.count * rows.stride * width.size() +
+                                   cell % columns.count * columns.stride;
+        for (std::int64_t corner = 0; corner < corners.count; ++corner) {
+          words.push_back(
+              encode_xdr(static_cast<T>(values[index * depth + corners.get_index(corner)])));
+        }
+      }
+      NEARCUT_RETURN_IF_ERROR(file.write_at(offset, std::as_bytes(std::span(words))));
+      offset += words.size() * sizeof(XdrWord<T>);
+    }
+    return {};
+  });
+}
+
 std::uint64_t get_array_bytes(const DapArray& array) {
   return (array.slices.empty() ? 0 : kArrayPrefixBytes) +
          array.get_element_count() * get_xdr_bytes(array.variable->type);
@@ -58,6 +91,9 @@ Status add_array(const Dataset& dataset, const DapArray& array, std::uint64_t of
   }
   if (array.coordinate != nullptr) {
     return write_coordinate(response.file, offset, array);
+  }
+  if (array.native_description != nullptr) {
+    return write_native_coordinate(response.file, offset, array);
   }
   response.reads.push_back({format_hyperslab_query(dataset, array.variable->name, array.slices),
                             dataset.uuid, array.get_element_count(), offset, end_offset});

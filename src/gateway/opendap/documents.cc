@@ -78,7 +78,8 @@ Attributes list_attributes(const DapArray& array) {
   Attributes attributes = variable.attributes;
   if (variable.fill_value) {
     attributes["_FillValue"] = std::vector{static_cast<double>(*variable.fill_value)};
-  } else if (array.coordinate == nullptr && is_floating_point(variable.type)) {
+  } else if (array.coordinate == nullptr && array.native_description == nullptr &&
+             is_floating_point(variable.type)) {
     attributes["_FillValue"] = std::vector{std::nan("")};
   }
   return attributes;

@@ -12,6 +12,7 @@
 #include "gateway/reserved_version.h"
 #include "gateway/routes.h"
 #include "gateway/stored_body.h"
+#include "output/file_conventions.h"
 #include "service/path_parameters.h"
 
 namespace nearcut {
@@ -199,6 +200,8 @@ class OpendapService final : public Service {
         variable.fill_value.reset();
       }
     }
+    ResultVariable mapping = extract_grid_mapping(view->description);
+    view->description.coordinates.push_back({.variable = std::move(mapping), .values = {0}});
     view->all_arrays = list_served_arrays(view->description);
     NEARCUT_ASSIGN_OR_RETURN(
         view->selected_arrays,

@@ -11,6 +11,7 @@
 #include "grid/axis_kind.h"
 #include "output/file_conventions.h"
 #include "output/zarr_metadata.h"
+#include "result/native_coordinates.h"
 #include "service/path_parameters.h"
 
 namespace nearcut {
@@ -91,6 +92,16 @@ ArrayLayout choose_coordinate_layout(const ZarrStore& store, const ResultDescrip
   return choose_layout(store, shape, preferred_shape, kMaxCoordinateCellCount, grows);
 }
 
+ArrayLayout choose_native_layout(const ZarrStore& store, const ResultDescription& description,
+                                 const ResultVariable& coordinate) {
+  const ArrayShape shape = get_native_shape(coordinate, description);
+  const std::int64_t side = shape.size() == 2 ? 4 * kNativeBandRowCount : 2 * kNativeBandRowCount;
+  ArrayShape preferred_shape = shape;
+  preferred_shape[0] = std::min(shape[0], side);
+  preferred_shape[1] = std::min(shape[1], side);
+  return choose_layout(store, shape, preferred_shape, kMaxCoordinateCellCount, /*grows=*/false);
+}
+
 void add_array(ResultVariable variable, const ArrayLayout& layout, const Json& fill_value,
                Json& metadata) {
   if (layout.has_scalar_dimension) {
@@ -152,6 +163,30 @@ Block gather_coordinate_values(const std::vector<double>& values, const ArraySha
   return chunk;
 }
 
+Block gather_native_values(const ResultVariable& coordinate, const ResultDescription& description,
+                           const ChunkCells& cells) {
+  const auto get_range = [&](std::size_t axis) {
+    return IndexRange{cells.slices[axis].first,
+                      cells.slices[axis].first + cells.slices[axis].count};
+  };
+  const IndexRange rows = get_range(0);
+  const IndexRange columns = get_range(1);
+  const std::vector<double> values = read_native_coordinate(coordinate, description, rows, columns);
+  const bool has_corners = cells.slices.size() == 3;
+  const IndexRange corners = has_corners ? get_range(2) : IndexRange{0, 1};
+  const std::int64_t corner_count = std::ssize(values) / (rows.size() * columns.size());
+  const std::int64_t depth = has_corners ? cells.chunk_shape[2] : 1;
+  std::vector<double> padded(count_cells(cells.chunk_shape));
+  for (std::int64_t cell = 0; cell < rows.size() * columns.size(); ++cell) {
+    const std::int64_t offset =
+        cell / columns.size() * cells.chunk_shape[1] + cell % columns.size();
+    std::copy_n(&values[cell * corner_count + corners.begin], corners.size(),
+                &padded[offset * depth]);
+  }
+  const auto size = std::ssize(padded);
+  return gather_coordinate_values(padded, {size}, {{size}, {{.count = size}}}, coordinate.type);
+}
+
 }  // namespace
 
 std::optional<ChunkKey> parse_chunk_key(std::string_view key) {
@@ -172,10 +207,11 @@ std::optional<ChunkKey> parse_chunk_key(std::string_view key) {
 
 Result<Json> ZarrStore::describe_metadata() const {
   NEARCUT_ASSIGN_OR_RETURN(ResultDescription description, describe_whole_dataset(dataset));
-  const std::optional<ResultVariable> mapping = extract_grid_mapping(description);
+  const ResultVariable mapping = extract_grid_mapping(description);
   Json metadata = describe_zarr_group(description.attributes);
-  if (mapping) {
-    add_array(*mapping, {}, nullptr, metadata);
+  add_array(mapping, {}, nullptr, metadata);
+  for (const ResultVariable& coordinate : description.native_coordinates) {
+    add_array(coordinate, choose_native_layout(*this, description, coordinate), nullptr, metadata);
   }
   for (const ResultCoordinate& coordinate : description.coordinates) {
     add_array(coordinate.variable, choose_coordinate_layout(*this, description, coordinate),
@@ -206,11 +242,19 @@ Result<ChunkCells> ZarrStore::locate_data_chunk(const ChunkKey& key) const {
 
 Result<ZarrStore::CoordinateChunk> ZarrStore::read_coordinate_chunk(const ChunkKey& key) const {
   NEARCUT_ASSIGN_OR_RETURN(ResultDescription description, describe_whole_dataset(dataset));
-  if (const auto mapping = extract_grid_mapping(description);
-      mapping && mapping->name == key.array_name) {
+  if (const ResultVariable mapping = extract_grid_mapping(description);
+      mapping.name == key.array_name) {
     // Only its attributes have a meaning.
     NEARCUT_ASSIGN_OR_RETURN(const ChunkCells cells, locate_chunk(*this, {}, key));
-    return CoordinateChunk{mapping->type, gather_coordinate_values({0}, {}, cells, mapping->type)};
+    return CoordinateChunk{mapping.type, gather_coordinate_values({0}, {}, cells, mapping.type)};
+  }
+  for (const ResultVariable& coordinate : description.native_coordinates) {
+    if (coordinate.name == key.array_name) {
+      NEARCUT_ASSIGN_OR_RETURN(
+          const ChunkCells cells,
+          locate_chunk(*this, choose_native_layout(*this, description, coordinate), key));
+      return CoordinateChunk{coordinate.type, gather_native_values(coordinate, description, cells)};
+    }
   }
   for (const ResultCoordinate& coordinate : description.coordinates) {
     if (coordinate.variable.name == key.array_name) {

@@ -16,7 +16,7 @@ struct TileEntry {
   std::array<std::uint32_t, kMaxFieldCount + 1> field_offsets = {};
   std::uint32_t field_count = 0;
 };
-static_assert(sizeof(GeometryHeader) == 40 && sizeof(TileEntry) == 120);
+static_assert(sizeof(GeometryHeader) == 48 && sizeof(TileEntry) == kGeometryTileEntryBytes);
 
 std::size_t get_entry_offset(std::size_t tile_index) {
   return sizeof(GeometryHeader) + tile_index * sizeof(TileEntry);
@@ -120,7 +120,11 @@ bool HorizontalGeometry::decode_cells(std::int64_t tile_index, GeometryField fie
   if (encoded.empty() && (field == GeometryField::area || field == GeometryField::is_excluded)) {
     return false;
   }
-  decode_field(encoded, get_tile_shape(tile_index), values);
+  const FieldShape shape = get_tile_shape(tile_index);
+  decode_field(encoded, shape, values);
+  for (double& value : values.first(field == GeometryField::area ? shape.get_value_count() : 0)) {
+    value *= header_.area_scale;
+  }
   return true;
 }
 
@@ -140,7 +144,8 @@ void HorizontalGeometry::decode_corners(std::int64_t tile_index, TileCorners& co
   }
 }
 
-std::string serialize_geometry(const GeometryHeader& header, std::span<const GeometryTile> tiles) {
+std::string serialize_geometry(const GeometryHeader& header, std::span<const GeometryTile> tiles,
+                               std::size_t spare_bytes) {
   std::size_t byte_count = get_entry_offset(tiles.size());
   for (const GeometryTile& tile : tiles) {
     for (const ByteSpan field : tile.fields) {
@@ -148,7 +153,7 @@ std::string serialize_geometry(const GeometryHeader& header, std::span<const Geo
     }
   }
   std::string bytes;
-  bytes.reserve(byte_count);
+  bytes.reserve(byte_count + spare_bytes);
   bytes.resize(get_entry_offset(tiles.size()));
   std::memcpy(bytes.data(), &header, sizeof(header));
   for (std::size_t index = 0; index < tiles.size(); ++index) {

@@ -19,6 +19,7 @@ namespace nearcut {
 inline constexpr std::int64_t kGeometryTileSize = 64;
 inline constexpr std::size_t kGeometryTileCellCount = kGeometryTileSize * kGeometryTileSize;
 inline constexpr std::size_t kCornerCount = 4;
+inline constexpr std::size_t kGeometryTileEntryBytes = 120;
 /// Leaves room for the rest of a dataset's header in one blob.
 inline constexpr std::size_t kMaxGeometryBytes = 12 * kMebibyte;
 
@@ -42,6 +43,8 @@ struct GeometryHeader {
   double tolerance = 0;
   /// The start of the convention of the centres' longitudes: -180 or 0.
   double first_longitude = 0;
+  /// The unit of the stored areas, in km2.
+  double area_scale = 1;
   /// These are 0 or 1. Without stored areas, a cell has that of its corners on the sphere.
   std::uint8_t has_areas = 0;
   std::uint8_t has_excluded_cells = 0;
@@ -100,8 +103,10 @@ class HorizontalGeometry {
   Attributes grid_mapping_;
 };
 
-/// `tiles` has one element per tile. One without fields stands for cells that are not needed.
+/// `tiles` has one element per tile. One without fields stands for cells that are not needed. The
+/// result has capacity for `spare_bytes` more.
 [[nodiscard]] std::string serialize_geometry(const GeometryHeader& header,
-                                             std::span<const GeometryTile> tiles);
+                                             std::span<const GeometryTile> tiles,
+                                             std::size_t spare_bytes = 0);
 
 }  // namespace nearcut

@@ -198,7 +198,7 @@ GeographicExtent find_centre_extent(const Grid& grid) {
   return unite_extents(std::move(extents));
 }
 
-std::string serialize_used_tiles(const Grid& grid) {
+std::string serialize_used_tiles(const Grid& grid, std::size_t spare_bytes) {
   const HorizontalGeometry& geometry = get_geometry(grid);
   std::vector<GeometryTile> tiles(
       divide_rounding_up(geometry.get_header().row_count, kGeometryTileSize) *
@@ -206,7 +206,26 @@ std::string serialize_used_tiles(const Grid& grid) {
   visit_tiles(grid, [&](const TileWindow& window) {
     tiles[window.tile_index] = geometry.get_tile(window.tile_index);
   });
-  return serialize_geometry(geometry.get_header(), tiles);
+  return serialize_geometry(geometry.get_header(), tiles, spare_bytes);
+}
+
+Status validate_geometry(const Grid& grid) {
+  if (!has_geometry(grid) && !has_kind(*grid.lat, AxisKind::y) &&
+      !has_kind(*grid.lon, AxisKind::x)) {
+    return {};
+  }
+  const auto is_within = [](const Axis& axis, AxisKind kind, std::int64_t size) {
+    return is_dimension_of_kind(axis, kind) && axis.geometry_offset >= 0 &&
+           axis.geometry_offset <= size - axis.size();
+  };
+  if (!has_geometry(grid) ||
+      !is_within(*grid.lat, AxisKind::y, get_geometry(grid).get_header().row_count) ||
+      !is_within(*grid.lon, AxisKind::x, get_geometry(grid).get_header().column_count)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the axes '{}' and '{}' lack a geometry that has their {} x {} cells",
+                      grid.lat->name, grid.lon->name, grid.lat->size(), grid.lon->size());
+  }
+  return {};
 }
 
 Status check_same_geometry(const Grid& expected, const Grid& actual) {

@@ -98,7 +98,11 @@ enum class Containment : std::uint8_t { outside, partial, inside };
 [[nodiscard]] GeographicExtent find_centre_extent(const Grid& grid);
 
 /// Returns HorizontalGeometry::get_bytes(), without the tiles that `grid` does not use.
-[[nodiscard]] std::string serialize_used_tiles(const Grid& grid);
+[[nodiscard]] std::string serialize_used_tiles(const Grid& grid, std::size_t spare_bytes = 0);
+
+/// Returns ErrorCode::invalid_argument unless the axes y and x come together, and lie within a
+/// geometry.
+[[nodiscard]] Status validate_geometry(const Grid& grid);
 
 /// Returns ErrorCode::invalid_argument if only one grid is native, or if their cells have other
 /// positions.

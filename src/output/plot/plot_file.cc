@@ -216,13 +216,15 @@ std::vector<PlotAxis> choose_plot_axes(const ResultDescription& description) {
   return axes;
 }
 
-/// Returns the area of the first panel. A map has square degrees unless it is very narrow.
-PixelRectangle choose_plot_area(const std::vector<PlotAxis>& axes) {
+/// Returns the area of the first panel. A map has square degrees, or metres, unless it is very
+/// narrow.
+PixelRectangle choose_plot_area(const std::vector<PlotAxis>& axes, bool is_native) {
   PixelRectangle area{kLeftMargin, kTopMargin, kMaxPlotWidth,
                       axes.size() == 1 ? kSeriesPlotHeight : kMaxPlotHeight};
   const PlotScale& x_scale = axes.front().scale;
   const PlotScale& y_scale = axes.back().scale;
-  if (x_scale.tick_style == TickStyle::longitude && y_scale.tick_style == TickStyle::latitude) {
+  if (axes.front().axis_index == kLonAxis && axes.back().axis_index == kLatAxis &&
+      (is_native || y_scale.tick_style == TickStyle::latitude)) {
     const double aspect_ratio = (x_scale.max - x_scale.min) / (y_scale.max - y_scale.min);
     area.width = static_cast<int>(
         std::clamp<double>(kMaxPlotHeight * aspect_ratio, kMinPlotWidth, kMaxPlotWidth));
@@ -259,7 +261,7 @@ Status write_plot_file(const ResultSpool& spool, const File& file) {
   const ResultDescription& description = spool.get_description();
   const std::vector<PlotAxis> axes = choose_plot_axes(description);
   const bool is_series = axes.size() == 1;
-  const PixelRectangle area = choose_plot_area(axes);
+  const PixelRectangle area = choose_plot_area(axes, description.native_grid.has_value());
   const int image_width = area.get_right() + (is_series ? kSeriesRightMargin : kFieldRightMargin);
   const int panel_height = area.get_bottom() + kBottomMargin;
   const int title_length = image_width - area.left - 3 * kTitleInset;

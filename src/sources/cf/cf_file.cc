@@ -9,10 +9,10 @@
 #include "sources/cf/conventions.h"
 #include "sources/cf/dimensions.h"
 #include "sources/cf/overrides.h"
-#include "sources/cf/rectilinear_grid.h"
 #include "sources/cf/result_axes.h"
 #include "sources/cf/time_axis.h"
 #include "sources/cf/variable_metadata.h"
+#include "sources/native/native_axes.h"
 
 namespace nearcut {
 namespace {
@@ -73,10 +73,9 @@ Status check_variable_name(const std::string& name, const CfFile& file) {
 
 Status read_axes(const ArraySource& source, const GriddedArrays& gridded,
                  std::string_view file_name, const SourceProfile& profile, CfFile& file) {
-  NEARCUT_RETURN_IF_ERROR(check_grid_is_rectilinear(source, gridded));
   const PerAxis<SourceDimension>& dimensions = gridded.dimensions;
   if (const std::vector<std::string> arrays = list_arrays_without_grid(source, dimensions);
-      !arrays.empty()) {
+      !arrays.empty() && !gridded.is_native) {
     file.warnings.push_back(
         fmt::format("these variables are not loaded, because they lack a dimension with a latitude "
                     "or a longitude coordinate: {}",
@@ -88,10 +87,28 @@ Status read_axes(const ArraySource& source, const GriddedArrays& gridded,
   file.axes.time = std::move(time.axis);
   NEARCUT_ASSIGN_OR_RETURN(file.axes.level,
                            read_level_axis(source, dimensions.level, file.warnings));
+  if (gridded.is_native) {
+    return {};
+  }
   NEARCUT_ASSIGN_OR_RETURN(file.axes.lat, read_latitude_axis(source, *dimensions.lat.coordinate,
                                                              profile, file.warnings));
   NEARCUT_ASSIGN_OR_RETURN(file.axes.lon, read_longitude_axis(source, *dimensions.lon.coordinate,
                                                               profile, file.warnings));
+  return {};
+}
+
+Status read_native_grid(const ArraySource& source, const GriddedArrays& gridded, CfFile& file) {
+  // Masks and other static fields often lack the attributes that describe the cells.
+  const auto count_attributes = [](const GriddedArray& field) {
+    return std::ranges::count_if(
+        std::array{"grid_mapping", "cell_measures"},
+        [&](const char* name) { return field.array->attributes.contains(name); });
+  };
+  const SourceArray& field = *std::ranges::max(gridded.arrays, {}, count_attributes).array;
+  const NativeArrays& arrays = file.native_arrays.emplace(collect_native_arrays(source, field));
+  NEARCUT_ASSIGN_OR_RETURN(auto axes, read_native_axes(source, field, arrays, file.warnings));
+  file.axes.lat = std::move(axes[0]);
+  file.axes.lon = std::move(axes[1]);
   return {};
 }
 
@@ -127,6 +144,9 @@ Result<CfFile> decode_cf_file(ArraySource& source, std::string_view file_name,
   }
   NEARCUT_RETURN_IF_ERROR(result_arrays ? read_result_axes(source, gridded, profile, file)
                                         : read_axes(source, gridded, file_name, profile, file));
+  if (gridded.is_native) {
+    NEARCUT_RETURN_IF_ERROR(read_native_grid(source, gridded, file));
+  }
   const SourceDimension& time = gridded.dimensions.time;
   file.has_reduced_time =
       is_result_file(source) && time.name.empty() && !file.axes.time.axis.lower_bounds.empty();

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "grid/dataset.h"
 #include "sources/array/array_source.h"
+#include "sources/native/native_arrays.h"
 #include "sources/profile/source_profile.h"
 
 namespace nearcut {
@@ -75,6 +76,8 @@ struct ReplacedAttribute {
 struct CfFile {
   Calendar calendar = Calendar::standard;
   PerAxis<CfAxis> axes;
+  /// Present if `axes` has y and x. SeriesGeometry gives those their geometry.
+  std::optional<NativeArrays> native_arrays;
   /// True for an output of nearcut whose only time step states the extent of a reduction.
   bool has_reduced_time = false;
   /// Those of CfOptions::variable_names that the file has. Not empty.

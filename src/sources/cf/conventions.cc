@@ -45,16 +45,6 @@ bool holds_calendar_dates(const SourceArray& array) {
          });
 }
 
-bool is_geographic_mapping(const SourceArray* mapping) {
-  const std::string_view name = get_attribute_text(mapping->attributes, "grid_mapping_name");
-  const std::string text =
-      to_lower_case(fmt::format("{}{}", get_attribute_text(mapping->attributes, "crs_wkt"),
-                                get_attribute_text(mapping->attributes, "spatial_ref")));
-  return (name == "latitude_longitude" ||
-          (name.empty() && text.starts_with("geogc") && text.find("deriv") == std::string::npos)) &&
-         text.find("\"grad") == std::string::npos;
-}
-
 /// rioxarray leaves the coordinates x and y of a geographic raster without attributes.
 bool has_geographic_mapping(const ArraySource& source, const SourceArray& coordinate) {
   return std::ranges::any_of(source.arrays, [&](const SourceArray& field) {
@@ -65,10 +55,21 @@ bool has_geographic_mapping(const ArraySource& source, const SourceArray& coordi
 
 }  // namespace
 
+bool is_geographic_mapping(const SourceArray& mapping) {
+  const std::string_view name = get_attribute_text(mapping.attributes, "grid_mapping_name");
+  const std::string text =
+      to_lower_case(fmt::format("{}{}", get_attribute_text(mapping.attributes, "crs_wkt"),
+                                get_attribute_text(mapping.attributes, "spatial_ref")));
+  return (name == "latitude_longitude" ||
+          (name.empty() && text.starts_with("geogc") && text.find("deriv") == std::string::npos)) &&
+         text.find("\"grad") == std::string::npos;
+}
+
 const SourceArray* find_geographic_mapping(const ArraySource& source, const SourceArray& field) {
   const std::vector<const SourceArray*> arrays = list_referenced_arrays(
       source, field, field.attributes.contains("grid_mapping") ? "grid_mapping" : "coordinates");
-  const auto mapping = std::ranges::find_if(arrays, is_geographic_mapping);
+  const auto mapping = std::ranges::find_if(
+      arrays, [](const SourceArray* array) { return is_geographic_mapping(*array); });
   return mapping == arrays.end() ? nullptr : *mapping;
 }
 

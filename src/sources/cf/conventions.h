@@ -11,6 +11,9 @@ namespace nearcut {
 /// The units of CDO's absolute time axis, on which 20200131.5 is noon of 2020-01-31.
 inline constexpr std::string_view kAbsoluteTimeUnits = "day as %Y%m%d.%f";
 
+/// Returns whether a grid mapping states latitudes and longitudes in degrees.
+[[nodiscard]] bool is_geographic_mapping(const SourceArray& mapping);
+
 /// Returns the grid mapping of `field` that states latitudes and longitudes in degrees, or nullptr.
 /// xarray may list it only among the `coordinates`.
 [[nodiscard]] const SourceArray* find_geographic_mapping(const ArraySource& source,

@@ -6,7 +6,9 @@
 #include "base/text.h"
 #include "sources/array/source_group.h"
 #include "sources/cf/attribute_numbers.h"
+#include "sources/cf/rectilinear_grid.h"
 #include "sources/cf/variable_metadata.h"
+#include "sources/native/native_axes.h"
 
 namespace nearcut {
 namespace {
@@ -164,14 +166,18 @@ std::string format_array(const SourceArray& array) {
 
 /// Of several dimensions with one role, assigns the largest, and the valid time among times of one
 /// size.
-GriddedArray assign_dimensions(const ArraySource& source, const SourceArray& array) {
+GriddedArray assign_dimensions(const ArraySource& source, const SourceArray& array,
+                               std::optional<NativeDimensions> native = std::nullopt) {
   std::map<AxisRole, std::optional<std::size_t>> indices;
   const auto rank_time = [&](std::size_t index) {
     const SourceArray* coordinate = describe_dimension(source, array, index).coordinate;
     return coordinate == nullptr ? 0 : rank_coordinate(*coordinate);
   };
   for (std::size_t index = 0; index < array.dimensions.size(); ++index) {
-    const AxisRole role = classify_dimension(describe_dimension(source, array, index));
+    AxisRole role = classify_dimension(describe_dimension(source, array, index));
+    if (native && (index == native->front() || index == native->back())) {
+      role = index == native->front() ? AxisRole::lat : AxisRole::lon;
+    }
     auto& assigned_index = indices[role];
     if (!assigned_index || array.shape[*assigned_index] < array.shape[index] ||
         (role == AxisRole::time && array.shape[*assigned_index] == array.shape[index] &&
@@ -185,19 +191,17 @@ GriddedArray assign_dimensions(const ArraySource& source, const SourceArray& arr
 }
 
 /// The coordinates of a rotated grid may be named like true ones, and have the units "degrees".
-Status check_grid_mapping(const ArraySource& source, const SourceArray& array,
-                          const SourceArray& latitude) {
+bool is_rotated_latitude(const ArraySource& source, const SourceArray& array,
+                         const SourceArray& latitude) {
   const auto is_rotated = [](const SourceArray* mapping) {
     return get_attribute_text(mapping->attributes, "grid_mapping_name").starts_with("rotated_");
   };
   const CoordinateLabels labels(latitude);
-  if (std::ranges::any_of(list_referenced_arrays(source, array, "grid_mapping"), is_rotated) &&
-      labels.standard_name != "latitude" && !labels.units.ends_with("north")) {
-    return make_error(ErrorCode::invalid_argument,
-                      "variable '{0}' is on a rotated grid; regrid it first or, if '{1}' holds "
-                      "true latitudes, pass --attribute {0}:grid_mapping=",
-                      array.name, latitude.name);
-  }
+  return std::ranges::any_of(list_referenced_arrays(source, array, "grid_mapping"), is_rotated) &&
+         labels.standard_name != "latitude" && !labels.units.ends_with("north");
+}
+
+Status check_prime_meridian(const ArraySource& source, const SourceArray& array) {
   for (const SourceArray* mapping : list_referenced_arrays(source, array, "grid_mapping")) {
     if (const double meridian =
             find_single_number(*mapping, "longitude_of_prime_meridian").value_or(0);
@@ -212,7 +216,7 @@ Status check_grid_mapping(const ArraySource& source, const SourceArray& array,
   return {};
 }
 
-Status check_dimensions(const ArraySource& source, const GriddedArray& gridded) {
+Status check_dimensions(const ArraySource& source, const GriddedArray& gridded, bool is_native) {
   const auto& [array, indices] = gridded;
   for (std::size_t index = 0; index < array->shape.size(); ++index) {
     if (array->shape[index] == 0) {
@@ -228,9 +232,6 @@ Status check_dimensions(const ArraySource& source, const GriddedArray& gridded) 
                         format_array(*array), array->shape[index], array->dimensions[index],
                         coordinate->name, coordinate->shape.front());
     }
-    if (coordinate != nullptr && index == indices.lat) {
-      NEARCUT_RETURN_IF_ERROR(check_grid_mapping(source, *array, *coordinate));
-    }
     if (array->shape[index] > 1 && index != indices.time && index != indices.level &&
         index != indices.lat && index != indices.lon) {
       return make_error(ErrorCode::invalid_argument,
@@ -239,33 +240,40 @@ Status check_dimensions(const ArraySource& source, const GriddedArray& gridded) 
                         format_array(*array), array->dimensions[index]);
     }
   }
-  return {};
+  return is_native ? Status() : check_prime_meridian(source, *array);
 }
 
 tl::unexpected<Error> make_missing_grid_error(const ArraySource& source) {
   std::vector<std::string> descriptions;
   for (const SourceArray& array : source.arrays) {
-    if (array.shape.size() >= 2 && classify_coordinate(array) == AxisRole::lat) {
+    if (std::ranges::count_if(array.shape, [](std::int64_t size) { return size > 1; }) > 2 &&
+        classify_coordinate(array) == AxisRole::lat) {
       return make_error(ErrorCode::invalid_argument,
-                        "the grid is curvilinear: latitude {} is not one-dimensional; regrid it to "
-                        "a latitude-longitude grid first",
+                        "latitude {} has more than two dimensions, as on a grid of several tiles, "
+                        "whose cells form no single rectangle; ingest each tile as a dataset, or "
+                        "regrid the file first",
                         format_array(array));
     }
     descriptions.push_back(format_array(array));
   }
   return make_error(ErrorCode::invalid_argument,
                     "no variable has dimensions with latitude and longitude "
-                    "coordinates; its variables: {}",
+                    "coordinates, or a grid mapping with coordinates y and x; its variables: {}",
                     join_names(descriptions));
 }
 
 Result<std::vector<GriddedArray>> select_arrays(const ArraySource& source,
                                                 const std::vector<std::string>& names,
+                                                bool is_native,
                                                 std::vector<std::string>& unselected_names) {
   std::vector<GriddedArray> candidates;
   std::vector<std::string> candidate_names;
   for (const SourceArray& array : source.arrays) {
-    const GriddedArray gridded = assign_dimensions(source, array);
+    const auto native = is_native ? find_native_dimensions(source, array) : std::nullopt;
+    if (is_native && (!native || describes_cells(source, array))) {
+      continue;
+    }
+    const GriddedArray gridded = assign_dimensions(source, array, native);
     if (gridded.dimension_indices.lat && gridded.dimension_indices.lon) {
       candidates.push_back(gridded);
       candidate_names.push_back(array.name);
@@ -279,7 +287,7 @@ Result<std::vector<GriddedArray>> select_arrays(const ArraySource& source,
     if (names.empty() || std::ranges::any_of(names, [&](const std::string& name) {
           return find_name(candidate_names, name) == index;
         })) {
-      NEARCUT_RETURN_IF_ERROR(check_dimensions(source, candidates[index]));
+      NEARCUT_RETURN_IF_ERROR(check_dimensions(source, candidates[index], is_native));
       selected.push_back(candidates[index]);
     } else {
       unselected_names.push_back(candidate_names[index]);
@@ -361,13 +369,23 @@ std::string get_scalar_coordinate_kind(const SourceArray& coordinate) {
   return classify_coordinate(coordinate) == AxisRole::level ? "level" : "";
 }
 
-}  // namespace
+/// Velocities and tracers of a model may have the same dimensions, but other positions.
+bool have_same_positions(const ArraySource& source, const std::vector<GriddedArray>& arrays) {
+  std::set<std::string> names;
+  for (const GriddedArray& gridded : arrays) {
+    if (const auto lat = collect_native_arrays(source, *gridded.array).lat) {
+      names.insert(lat->name);
+    }
+  }
+  return names.size() <= 1;
+}
 
-Result<GriddedArrays> select_gridded_arrays(const ArraySource& source, const CfOptions& options) {
+Result<GriddedArrays> select_grid(const ArraySource& source, const CfOptions& options,
+                                  bool is_native) {
   const std::vector<std::string>& names = options.variable_names;
   std::vector<std::string> unselected_names;
   NEARCUT_ASSIGN_OR_RETURN(std::vector<GriddedArray> arrays,
-                           select_arrays(source, names, unselected_names));
+                           select_arrays(source, names, is_native, unselected_names));
   using Indices = PerAxis<std::optional<std::size_t>>;
   const auto times = list_dimensions(source, arrays, &Indices::time);
   const auto levels = list_dimensions(source, arrays, &Indices::level);
@@ -382,7 +400,8 @@ Result<GriddedArrays> select_gridded_arrays(const ArraySource& source, const CfO
                indices.time && (!indices.level || array->shape[*indices.level] == 1);
       });
   if (times.size() > 1 || latitudes.size() > 1 || longitudes.size() > 1 ||
-      (levels.size() > 1 && levels[1].size > 1) || repeats_surface_field) {
+      (levels.size() > 1 && levels[1].size > 1) || repeats_surface_field ||
+      (is_native && !have_same_positions(source, arrays))) {
     std::vector<std::string> descriptions;
     for (const GriddedArray& gridded : arrays) {
       descriptions.push_back(format_array(*gridded.array));
@@ -398,7 +417,44 @@ Result<GriddedArrays> select_gridded_arrays(const ArraySource& source, const CfO
   return GriddedArrays{{times.front(), has_common_level ? levels.front() : SourceDimension{},
                         latitudes.front(), longitudes.front()},
                        std::move(arrays),
-                       std::move(unselected_names)};
+                       std::move(unselected_names),
+                       is_native};
+}
+
+}  // namespace
+
+Result<GriddedArrays> select_gridded_arrays(const ArraySource& source, const CfOptions& options) {
+  const auto is_selected = [&](const SourceArray& array) {
+    return options.variable_names.empty() || find_name(options.variable_names, array.name);
+  };
+  const bool has_ordinary_array = std::ranges::any_of(source.arrays, [&](const SourceArray& array) {
+    const auto indices = assign_dimensions(source, array).dimension_indices;
+    return indices.lat && indices.lon && is_selected(array);
+  });
+  const auto has_native_array = [&] {
+    return std::ranges::any_of(source.arrays, [&](const SourceArray& array) {
+      return find_native_dimensions(source, array).has_value();
+    });
+  };
+  if (!has_ordinary_array) {
+    return select_grid(source, options, has_native_array());
+  }
+  NEARCUT_ASSIGN_OR_RETURN(GriddedArrays gridded,
+                           select_grid(source, options, /*is_native=*/false));
+  if (std::ranges::any_of(gridded.arrays, [&](const GriddedArray& field) {
+        return is_rotated_latitude(source, *field.array, *gridded.dimensions.lat.coordinate);
+      })) {
+    return select_grid(source, options, /*is_native=*/true);
+  }
+  const Status status = check_grid_is_rectilinear(source, gridded);
+  if (!status && has_native_array()) {
+    return select_grid(source, options, /*is_native=*/true);
+  }
+  return status.map([&] { return std::move(gridded); });
+}
+
+bool is_coordinate_of_kind(const SourceArray& array, AxisKind kind) {
+  return classify_coordinate(array) == (kind == AxisKind::lat ? AxisRole::lat : AxisRole::lon);
 }
 
 bool have_same_axis_role(const SourceArray& left, const SourceArray& right) {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "grid/axis_kind.h"
 #include "sources/cf/cf_file.h"
 
 namespace nearcut {
@@ -13,7 +14,8 @@ struct SourceDimension {
   /// Empty for an absent axis.
   std::string name;
   std::int64_t size = 1;
-  /// Not null for latitude and longitude. An absent time axis may have a scalar coordinate.
+  /// Not null for the latitude and longitude of an ordinary grid. An absent time axis may have a
+  /// scalar coordinate.
   const SourceArray* coordinate = nullptr;
 };
 
@@ -29,12 +31,18 @@ struct GriddedArrays {
   std::vector<GriddedArray> arrays;
   /// The other variables with a latitude and a longitude dimension.
   std::vector<std::string> unselected_names;
+  /// True if `dimensions.lat` and `dimensions.lon` are the rows and columns of a native grid.
+  bool is_native = false;
 };
 
 /// Selects the variables of `options` that exist, or all with a latitude and a longitude dimension.
-/// Returns ErrorCode::invalid_argument if there is none, or if their dimensions differ.
+/// If there is none, or their axes are only nominal, selects those of a native grid. Returns
+/// ErrorCode::invalid_argument if there is none either, or if their dimensions differ.
 [[nodiscard]] Result<GriddedArrays> select_gridded_arrays(const ArraySource& source,
                                                           const CfOptions& options);
+
+/// `kind` is AxisKind::lat or AxisKind::lon.
+[[nodiscard]] bool is_coordinate_of_kind(const SourceArray& array, AxisKind kind);
 
 /// Returns whether both are latitudes, longitudes, levels, times or none of these.
 [[nodiscard]] bool have_same_axis_role(const SourceArray& left, const SourceArray& right);

@@ -92,13 +92,14 @@ Status check_grid_is_rectilinear(const ArraySource& source, const GriddedArrays&
         NEARCUT_ASSIGN_OR_RETURN(const bool is_curvilinear,
                                  has_displaced_cell(*auxiliary, *dimension));
         if (is_curvilinear) {
-          return make_error(ErrorCode::invalid_argument,
-                            "the grid is curvilinear: coordinate '{1}' of variable '{0}' differs "
-                            "from the axis '{2}' by more than half a cell; regrid it to a "
-                            "latitude-longitude grid first or, if the axis is correct, pass "
-                            "--attribute {0}:coordinates= --units {2}=degrees_{3}",
-                            field.array->name, auxiliary->name, dimension->coordinate->name,
-                            dimension == &gridded.dimensions.lat ? "north" : "east");
+          return make_error(
+              ErrorCode::invalid_argument,
+              "the grid is curvilinear: coordinate '{1}' of variable '{0}' differs "
+              "from the axis '{2}' by more than half a cell, but the file lacks a "
+              "matching two-dimensional latitude or longitude; if the axis is correct, pass "
+              "--attribute {0}:coordinates= --units {2}=degrees_{3}",
+              field.array->name, auxiliary->name, dimension->coordinate->name,
+              dimension == &gridded.dimensions.lat ? "north" : "east");
         }
       }
     }

@@ -10,6 +10,7 @@
 #include "sources/cf/axes.h"
 #include "sources/cf/time_axis.h"
 #include "sources/cf/variable_metadata.h"
+#include "sources/native/native_axes.h"
 
 namespace nearcut {
 namespace {
@@ -22,7 +23,7 @@ T& get_axis_member(PerAxis<T>& axes, GridAxis axis) {
 std::vector<SourceArray*> list_data_arrays(ArraySource& source) {
   std::set<const SourceArray*> referenced;
   for (const SourceArray& array : source.arrays) {
-    for (const char* name : {"coordinates", "bounds", "grid_mapping"}) {
+    for (const char* name : {"coordinates", "bounds", "grid_mapping", "cell_measures"}) {
       std::ranges::copy(list_referenced_arrays(source, array, name),
                         std::inserter(referenced, referenced.end()));
     }
@@ -30,7 +31,8 @@ std::vector<SourceArray*> list_data_arrays(ArraySource& source) {
   std::vector<SourceArray*> arrays;
   for (SourceArray& array : source.arrays) {
     if (!referenced.contains(&array) && array.dimensions != std::vector{array.name} &&
-        std::ranges::count(array.dimensions, "bnds") == 0) {
+        std::ranges::count(array.dimensions, "bnds") == 0 &&
+        !array.attributes.contains("grid_mapping_name")) {
       arrays.push_back(&array);
     }
   }
@@ -41,9 +43,13 @@ std::vector<SourceArray*> list_data_arrays(ArraySource& source) {
 std::optional<GriddedArray> assign_dimensions(const ArraySource& source, const SourceArray& array,
                                               PerAxis<SourceDimension>& dimensions) {
   GriddedArray gridded{&array};
+  const std::optional<NativeDimensions> native = find_native_dimensions(source, array);
   for (std::size_t index = 0; index < array.dimensions.size(); ++index) {
     const std::string& name = array.dimensions[index];
-    const std::optional<AxisKind> kind = find_axis_kind(name);
+    std::optional<AxisKind> kind = find_axis_kind(name);
+    if (native && (index == native->front() || index == native->back())) {
+      kind = index == native->front() ? AxisKind::y : AxisKind::x;
+    }
     const SourceArray* coordinate = source.find_array(name);
     if (!kind || coordinate == nullptr || coordinate->shape != ArrayIndices{array.shape[index]} ||
         array.shape[index] == 0 ||
@@ -164,8 +170,9 @@ Result<std::optional<GriddedArrays>> select_result_arrays(ArraySource& source,
     names.push_back(array->name);
   }
   const auto& [time, level, lat, lon] = result.dimensions;
-  if (arrays.empty() ||
-      (lat.name == "lat" && lon.name == "lon" && (time.name.empty() || time.name == "time"))) {
+  result.is_native = !arrays.empty() && find_native_dimensions(source, *arrays.front());
+  const bool has_grid = result.is_native || (lat.name == "lat" && lon.name == "lon");
+  if (arrays.empty() || (has_grid && (time.name.empty() || time.name == "time"))) {
     return std::nullopt;
   }
   std::erase_if(result.arrays, [&](const GriddedArray& gridded) {
@@ -197,6 +204,9 @@ Status read_result_axes(const ArraySource& source, const GriddedArrays& gridded,
   const SourceArray& field = *gridded.arrays.front().array;
   NEARCUT_ASSIGN_OR_RETURN(file.axes.time, read_time_or_phases(source, time, field, profile, file));
   NEARCUT_ASSIGN_OR_RETURN(file.axes.level, read_level_axis(source, level, file.warnings));
+  if (gridded.is_native) {
+    return {};
+  }
   NEARCUT_ASSIGN_OR_RETURN(
       file.axes.lat, lat.coordinate == nullptr
                          ? read_scalar_axis(source, "lat", file)

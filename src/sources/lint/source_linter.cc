@@ -150,9 +150,9 @@ Status SourceLinter::check_variable(const SourceArray& array, const CfFile& file
   return {};
 }
 
-void SourceLinter::add_question(std::optional<OpenQuestion> question) {
+void SourceLinter::add_question(std::optional<OpenQuestion> question, const std::string& path) {
   if (question && std::ranges::count(questions_, question->subject, &OpenQuestion::subject) == 0) {
-    questions_.emplace_back(*std::move(question)).path = path_;
+    questions_.emplace_back(*std::move(question)).path = path;
   }
 }
 

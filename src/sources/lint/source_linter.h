@@ -21,6 +21,9 @@ class SourceLinter {
   [[nodiscard]] Status check_file(const std::string& path, const ArraySource& source,
                                   const CfFile& file);
 
+  /// Keeps `question` unless it is absent, or an earlier one has its subject.
+  void add_question(std::optional<OpenQuestion> question, const std::string& path);
+
   [[nodiscard]] const std::vector<OpenQuestion>& get_questions() const { return questions_; }
 
   /// Returns the argument of propose_variable_meaning() for a variable of the files.
@@ -39,7 +42,9 @@ class SourceLinter {
   };
 
   [[nodiscard]] Status check_variable(const SourceArray& array, const CfFile& file);
-  void add_question(std::optional<OpenQuestion> question);
+  void add_question(std::optional<OpenQuestion> question) {
+    add_question(std::move(question), path_);
+  }
 
   const SourceProfile profile_;
   const bool has_stored_grid_;

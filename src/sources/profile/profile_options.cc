@@ -119,6 +119,17 @@ bool parse_layout(std::string_view text, SourceProfile& profile) {
   return !profile.layout && parse_enumerator(kSourceLayoutNames, text, profile.layout);
 }
 
+bool parse_grid_mapping(std::string_view text, SourceProfile& profile) {
+  return !profile.grid_mapping_source &&
+         parse_enumerator(kGridMappingSourceNames, text, profile.grid_mapping_source);
+}
+
+bool parse_cell_area(std::string_view text, SourceProfile& profile) {
+  const std::size_t separator = text.rfind(':');
+  return std::exchange(profile.cell_area, text).empty() && separator != std::string_view::npos &&
+         separator > 0 && separator + 1 < text.size();
+}
+
 bool parse_cell_edges(std::string_view text, SourceProfile& profile) {
   return parse_assignment_list(text, [&](const std::string& axis_name, const std::string& value) {
     std::optional<CellEdges> edges;
@@ -163,6 +174,11 @@ constexpr ProfileOption kProfileOptions[] = {
     {"--cell-edges", "lat|lon=EDGES",
      "Where the cells of an axis end (EDGES is one of bounds, midpoints, spacing)",
      parse_cell_edges},
+    {"--grid-mapping", "parameters|text",
+     "Whether the CF parameters or the WKT or PROJ text of a grid mapping state the projection",
+     parse_grid_mapping},
+    {"--cell-area", "FILE:VARIABLE",
+     "The areas of the cells of a projected, rotated or curvilinear grid", parse_cell_area},
 };
 
 }  // namespace

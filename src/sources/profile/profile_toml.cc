@@ -90,6 +90,14 @@ std::string format_profile(const SourceProfile& profile,
   if (profile.layout) {
     append_text_field("layout", get_enumerator_name(kSourceLayoutNames, *profile.layout), text);
   }
+  if (profile.grid_mapping_source) {
+    append_text_field("grid_mapping",
+                      get_enumerator_name(kGridMappingSourceNames, *profile.grid_mapping_source),
+                      text);
+  }
+  if (!profile.cell_area.empty()) {
+    append_text_field("cell_area", profile.cell_area, text);
+  }
   for (const auto& [axis_name, edges] : profile.cell_edges) {
     append_text_field("cell_edges." + axis_name, get_enumerator_name(kCellEdgesNames, edges), text);
   }
@@ -240,7 +248,13 @@ Result<SourceProfile> parse_source_profile(std::string_view text, std::string_vi
           read_enumerator<ValidRangeMode>(reader, "valid_range", kValidRangeModeNames),
       .time_pattern = reader.get_optional<std::string>("time_pattern").value_or(""),
       .step_period = read_enumerator<StepPeriod>(reader, "step_period", kStepPeriodNames),
-      .layout = read_enumerator<SourceLayout>(reader, "layout", kSourceLayoutNames)};
+      .layout = read_enumerator<SourceLayout>(reader, "layout", kSourceLayoutNames),
+      .grid_mapping_source =
+          read_enumerator<GridMappingSource>(reader, "grid_mapping", kGridMappingSourceNames)};
+  if (const auto area = reader.get_optional<std::string>("cell_area");
+      area && !apply_profile_option("--cell-area", *area, profile)) {
+    reader.record_error(fmt::format("'cell_area' is '{}'; expected FILE:VARIABLE", *area));
+  }
   const Json cell_edges = read_table(reader, "cell_edges");
   for (const auto& [name, value] : cell_edges.items()) {
     if (!apply_profile_option("--cell-edges", name + "=" + convert_to_text(value), profile)) {

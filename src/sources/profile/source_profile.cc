@@ -46,6 +46,10 @@ SourceProfile merge_source_profiles(const SourceProfile& base, const SourceProfi
   if (!changes.time_pattern.empty()) {
     merged.time_pattern = changes.time_pattern;
   }
+  replace_if_set(changes.grid_mapping_source, merged.grid_mapping_source);
+  if (!changes.cell_area.empty()) {
+    merged.cell_area = changes.cell_area;
+  }
   replace_entries(changes.cell_edges, merged.cell_edges);
   replace_entries(changes.new_names, merged.new_names);
   merged.variables.clear();

@@ -44,12 +44,21 @@ enum class CellEdges : std::uint8_t {
 /// Whether all files share their positions.
 enum class SourceLayout : std::uint8_t { grid, swath };
 
+/// The part of a CF grid mapping that states the projection.
+enum class GridMappingSource : std::uint8_t {
+  /// Attributes such as standard_parallel.
+  parameters,
+  /// An attribute such as crs_wkt or proj4text.
+  text,
+};
+
 /// The names of the enumerators, in their order.
 inline const std::vector<std::string> kValidRangeModeNames = {"stored", "unpacked", "ignore"};
 inline const std::vector<std::string> kStepPeriodNames = {"bounds", "spacing", "day", "month",
                                                           "year"};
 inline const std::vector<std::string> kSourceLayoutNames = {"grid", "swath"};
 inline const std::vector<std::string> kCellEdgesNames = {"bounds", "midpoints", "spacing"};
+inline const std::vector<std::string> kGridMappingSourceNames = {"parameters", "text"};
 
 struct ValidRangeChoice {
   ValidRangeMode mode = ValidRangeMode::stored;
@@ -92,6 +101,10 @@ struct SourceProfile {
   std::optional<SourceLayout> layout;
   /// By "lat" and "lon".
   std::map<std::string, CellEdges> cell_edges;
+  std::optional<GridMappingSource> grid_mapping_source;
+  /// "FILE:VARIABLE" with the areas of the cells of a native grid, or empty. Only the ingest that
+  /// creates a dataset reads that file.
+  std::string cell_area;
   /// Maps names in the files to names in the dataset.
   std::map<std::string, std::string> new_names;
   /// By the name of a variable or coordinate. The empty name holds global attributes.

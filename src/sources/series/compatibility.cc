@@ -141,6 +141,7 @@ Status check_axis_kind(const Axis& actual, const Axis& expected) {
                       actual.name, expected.name);
   }
   if (!has_kind(actual, AxisKind::time) && !has_kind(actual, AxisKind::lon) &&
+      !has_kind(actual, AxisKind::x) &&
       (actual.values != expected.values ||
        !std::ranges::equal(actual.auxiliary_coordinates, expected.auxiliary_coordinates, {},
                            &AuxiliaryCoordinate::values, &AuxiliaryCoordinate::values))) {

@@ -10,6 +10,7 @@
 #include "grid/step_copying.h"
 #include "sources/cf/time_bounds.h"
 #include "sources/lint/source_linter.h"
+#include "sources/native/series_geometry.h"
 #include "sources/series/compatibility.h"
 #include "sources/series/duplicate_steps.h"
 #include "sources/series/series_profile.h"
@@ -47,7 +48,8 @@ class SeriesBuilder {
         collects_questions_(options.collects_questions),
         series_{.options = options.cf_options},
         profile_(std::move(profile)),
-        linter_(profile_.get_profile(), existing_dataset ? &existing_dataset->suffix : nullptr) {
+        linter_(profile_.get_profile(), existing_dataset ? &existing_dataset->suffix : nullptr),
+        geometry_(profile_.get_profile(), existing_dataset ? &existing_dataset->suffix : nullptr) {
     series_.options.profile = profile_.get_profile();
     if (existing_dataset) {
       series_.dataset = std::move(existing_dataset->suffix);
@@ -72,9 +74,11 @@ class SeriesBuilder {
     }
     const std::string reference = is_append_ ? fmt::format("dataset '{}'", series_.dataset.name)
                                              : fmt::format("'{}'", earliest_path_);
+    const bool is_first_source = !series_.dataset.grid.time;
     if (const Status status = merge_metadata(*file); !status) {
-      return make_error(status.error().code, "'{}' conflicts with {}: {}", source.path, reference,
-                        status.error().message);
+      return is_first_source ? status.map_error(add_path)
+                             : make_error(status.error().code, "'{}' conflicts with {}: {}",
+                                          source.path, reference, status.error().message);
     }
     NEARCUT_RETURN_IF_ERROR(linter_.check_file(source.path, arrays, *file).map_error(add_path));
     if (!collects_questions_) {
@@ -221,6 +225,8 @@ class SeriesBuilder {
     } else {
       NEARCUT_RETURN_IF_ERROR(align_to_grid(file, dataset.grid));
     }
+    NEARCUT_ASSIGN_OR_RETURN(auto question, geometry_.attach_geometry(dataset.grid, file));
+    linter_.add_question(std::move(question), series_.files.back().path);
     NEARCUT_RETURN_IF_ERROR(merger_.merge_levels(file.axes.level.axis));
     for (const CfVariable& variable : file.variables) {
       NEARCUT_RETURN_IF_ERROR(merge_variable(variable.metadata));
@@ -524,6 +530,7 @@ class SeriesBuilder {
   SourceSeries series_;
   SeriesProfile profile_;
   SourceLinter linter_;
+  SeriesGeometry geometry_;
   /// For each variable, the packing that applies from a file index on.
   std::vector<std::map<std::int32_t, Packing>> packings_;
   MetadataMerger merger_;
