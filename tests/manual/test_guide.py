@@ -6,6 +6,7 @@ import shutil
 import site
 
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 
@@ -47,11 +48,12 @@ def compute_monthly_anomalies(values):
     return monthly.groupby("time.month") - climatology
 
 
-def run_python(shell, examples, *names):
-    """Runs the page's Python blocks, and returns the xarray objects in the variables `names`."""
-    saves = [f"{name}.to_netcdf('variable-{name}.nc')" for name in names]
+def run_python(shell, examples, *expressions):
+    """Runs the page's Python blocks, and returns the xarray objects that `expressions` give."""
+    paths = [shell.home_directory / f"value-{index}.nc" for index in range(len(expressions))]
+    saves = [f"{text}.to_netcdf('{path}')" for text, path in zip(expressions, paths, strict=True)]
     shell.run_python(examples.pop_script("python") + "\n".join(saves))
-    return [xr.load_dataset(shell.home_directory / f"variable-{name}.nc") for name in names]
+    return [xr.load_dataset(path) for path in paths]
 
 
 def assert_figures_are_drawn(page, directory):
@@ -114,12 +116,37 @@ def test_appended_archive_has_every_month(examples, shell, temperatures):
 
 
 @pytest.mark.examples("time-series")
-def test_index_equals_xarray(examples, shell, temperatures):
-    [index] = run_python(shell, examples, "index")
+def test_index_and_regression_equal_xarray(examples, shell, temperatures):
+    index, response, heatwaves = run_python(shell, examples, "index", "response", "heatwaves")
 
-    box = compute_monthly_anomalies(temperatures.sel(lat=slice(-5, 5), lon=slice(-170, -120)))
+    anomalies = compute_monthly_anomalies(temperatures)
+    box = anomalies.sel(lat=slice(-5, 5), lon=slice(-170, -120))
     expected = box.weighted(np.cos(np.radians(box.lat))).mean(["lat", "lon"])
     smoothed = expected.rolling(time=5, center=True).mean()
     assert (smoothed.size, smoothed.count()) == (72, 68)
     np.testing.assert_allclose(index.sst_mean_anomaly_mean, smoothed, atol=1e-6)
+    paired_index = smoothed.where(anomalies.notnull())
+    slope = xr.cov(anomalies, paired_index, "time", ddof=0) / paired_index.var("time")
+    np.testing.assert_allclose(response.sst_mean_anomaly_slope, slope, atol=1e-5)
+    # Heatwaves are most frequent while the index is highest.
+    assert xr.corr(heatwaves.sst_heatwave_mean_mean, smoothed) > 0.4
     assert_figures_are_drawn("time-series", shell.home_directory)
+
+
+@pytest.mark.examples("match-ups")
+def test_match_ups_equal_xarray(examples, shell, temperatures):
+    names = ("nearest", "window", "ship.to_xarray()", "mooring.to_xarray()")
+    nearest, window, ship, mooring = run_python(shell, examples, *names)
+    shell.run_bash(examples.pop_script("sh"))
+
+    positions = {name: ship[name] for name in ("time", "lat", "lon")}
+    np.testing.assert_allclose(nearest.sst, temperatures.sel(positions, "nearest"), rtol=1e-6)
+    days = temperatures.sel(time=slice("2023-03", "2023-04"))
+    medians = days.rolling(lat=5, lon=5, center=True, min_periods=1).median()
+    np.testing.assert_allclose(window.sst_median, medians.sel(positions, "nearest"), rtol=1e-6)
+    assert 0 < nearest.sst.count() < window.sst_median.count()
+    expected_series = temperatures.sel(lat=0.2, lon=-140.3, method="nearest")
+    np.testing.assert_allclose(mooring.sst.squeeze(), expected_series, rtol=1e-6)
+    matches = pd.read_csv(shell.home_directory / "matches.csv")
+    assert matches.sst.size == 2
+    assert_figures_are_drawn("match-ups", shell.home_directory)
