@@ -170,19 +170,17 @@ Status PlanService::fetch_input_tables(const PreparedJob& job, const NodeId& nod
       continue;
     }
     request.set_table_index(index);
-    Block values(table.get_byte_count());
     std::size_t byte_count = 0;
     NEARCUT_RETURN_IF_ERROR(fetch_parts(request, node_id, [&](ByteSpan part) -> Status {
-      if (part.size() > values.size() - byte_count) {
-        return make_error(ErrorCode::data_loss, "node '{}' sent more than {} bytes for input '{}'",
-                          node_id, values.size(), inputs[index]->name);
-      }
-      std::ranges::copy(part, values.data() + byte_count);
+      NEARCUT_RETURN_IF_ERROR(table.write_bytes(byte_count, part));
       byte_count += part.size();
       return check_interruption ? check_interruption() : Status();
     }));
-    values.truncate(byte_count);
-    NEARCUT_RETURN_IF_ERROR(table.set_values(std::move(values)));
+    if (byte_count != table.get_byte_count()) {
+      return make_error(ErrorCode::data_loss, "node '{}' sent {} bytes of input '{}'; expected {}",
+                        node_id, byte_count, inputs[index]->name, table.get_byte_count());
+    }
+    table.mark_complete();
   }
   return {};
 }

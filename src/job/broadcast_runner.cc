@@ -3,6 +3,7 @@
 #include "job/job_coordination.h"
 #include "job/query_reports.h"
 #include "plan/inputs/named_input.h"
+#include "plan/reuse/work_reuse.h"
 
 namespace nearcut {
 namespace {
@@ -24,7 +25,7 @@ void add_resource_usage(const JobStatistics& part, JobStatistics& total) {
 Status BroadcastRunner::compute_tables(const PreparedJob& job) {
   for (const PlannedInput* input : list_broadcast_inputs(job.get_plan())) {
     // Jobs with the same text share their plan, and with it the tables.
-    if (input->plan->uses_cache && input->table->find_values()) {
+    if (can_reuse_work(*input->plan, Work()) && input->table->find_values()) {
       statistics_.cached_bytes += sum_with_inputs(*input->plan, &QueryPlan::selected_bytes);
       continue;
     }
@@ -44,12 +45,8 @@ Status BroadcastRunner::compute_table(const PreparedJob& job, const PlannedInput
   const CoordinatorId coordinator_id = request.coordinator_id;
   const PlacementCheck placement_check(services_.context.catalog);
   const auto channel = std::make_shared<JobChannel>();
-  // The plan's reservation covers one table, which a job without the cache may find filled.
-  Block values = input.table->find_values() ? Block() : Block(input.table->get_byte_count());
-  std::ranges::fill(values.get_bytes(), std::byte{0});
-
   services_.scheduler.start_job(std::move(request), channel);
-  const Result<JobOutcome> outcome = receive_frames(coordinator_id, *channel, input, values);
+  const Result<JobOutcome> outcome = receive_frames(coordinator_id, *channel, *input.table);
   const JobStatistics statistics =
       outcome ? outcome->statistics : services_.scheduler.get_job_statistics(coordinator_id);
   const bool is_complete = outcome && outcome->status;
@@ -62,12 +59,12 @@ Status BroadcastRunner::compute_table(const PreparedJob& job, const PlannedInput
   NEARCUT_RETURN_IF_ERROR(outcome);
   NEARCUT_RETURN_IF_ERROR(
       check_job_outcome(services_, *input.plan, placement_check, *outcome, failure_));
-  return values.empty() ? Status() : input.table->set_values(std::move(values));
+  input.table->mark_complete();
+  return {};
 }
 
 Result<JobOutcome> BroadcastRunner::receive_frames(CoordinatorId coordinator_id,
-                                                   JobChannel& channel, const PlannedInput& input,
-                                                   Block& values) {
+                                                   JobChannel& channel, InputTable& table) {
   while (true) {
     NEARCUT_RETURN_IF_ERROR(options_.check_interruption());
     NEARCUT_ASSIGN_OR_RETURN(
@@ -79,10 +76,7 @@ Result<JobOutcome> BroadcastRunner::receive_frames(CoordinatorId coordinator_id,
     if (auto* outcome = std::get_if<JobOutcome>(&*event)) {
       return std::move(*outcome);
     }
-    if (!values.empty()) {
-      NEARCUT_RETURN_IF_ERROR(
-          input.table->copy_frame(std::get<Block>(*event).get_bytes(), values.get_bytes()));
-    }
+    NEARCUT_RETURN_IF_ERROR(table.write_frame(std::get<Block>(*event).get_bytes()));
     event.reset();
     services_.scheduler.release_result_frame(coordinator_id);
   }

@@ -8,6 +8,7 @@
 
 namespace nearcut {
 
+class InputTable;
 struct PlannedInput;
 
 /// Computes the tables of a job's inputs with InputMode::broadcast. Each is a job of its own for
@@ -46,7 +47,7 @@ class BroadcastRunner {
  private:
   [[nodiscard]] Status compute_table(const PreparedJob& job, const PlannedInput& input);
   [[nodiscard]] Result<JobOutcome> receive_frames(CoordinatorId coordinator_id, JobChannel& channel,
-                                                  const PlannedInput& input, Block& values);
+                                                  InputTable& table);
 
   JobServices& services_;
   const Options options_;

@@ -9,10 +9,11 @@ import pytest
 import xarray as xr
 
 import nearcut
-from harness.cluster import start_cluster
+from harness.cluster import SAMPLES_DIRECTORY, start_cluster
 from harness.reference import assert_bit_identical
 from harness.testing.analysis import ingest_random_values, ingest_values
 
+GRID_SAMPLES = SAMPLES_DIRECTORY.parent / "grid-samples"
 DAYS = np.arange(500)
 LAT = np.arange(-38, 40, 4)
 LON = np.arange(2, 360, 4)
@@ -450,3 +451,50 @@ def test_largest_table_reaches_the_smallest_nodes_of_concurrent_queries():
                 assert float(abs(result - offset).max()) < 1e-9
 
         cluster.assert_peak_memory_within(128 << 20)
+
+
+@nearcut.define_filter(along="time", outputs=["peak"])
+def find_peak(sst):
+    return np.nanmax(sst)
+
+
+def test_python_filter_runs_in_an_input_and_receives_one(sst):
+    query = sst.select().with_inputs(top=sst.select().apply(find_peak), plain=sst.select())
+
+    peaks = sst.values.max("time")
+    sst.assert_matches(query.derive("sst", "sst - top:peak"), values=sst.values - peaks)
+    result = query.apply(find_peak, variables=["plain:sst"]).to_xarray()
+    np.testing.assert_array_equal(result.peak, peaks)
+
+
+@pytest.mark.skipif(not GRID_SAMPLES.is_dir(), reason="the sample files are absent")
+def test_projected_grid_has_inputs_and_coordinates(cluster, client, dataset_name):
+    name = "cdr_seaice_conc"
+    path = GRID_SAMPLES / "seaice_cdr_v4_north_20211231.nc"
+    cluster.run("ingest", dataset_name, path, "--variables", name, "--grid-mapping", "text")
+    ice = client.dataset(dataset_name)
+    query = ice.select(name, lat=(75, 85), lon=(100, 200)).astype("float64")
+    plain = query.to_xarray()
+
+    result = (
+        query.with_inputs(mean=ice.select(name).reduce_time())
+        .derive(name, f"{name} + mean:{name}_mean * lat")
+        .to_xarray()
+    )
+
+    np.testing.assert_allclose(result[name], plain[name] * (1 + plain.lat), 1e-6)
+
+
+@pytest.mark.skipif(not GRID_SAMPLES.is_dir(), reason="the sample files are absent")
+def test_binned_swath_is_an_input(cluster, client, dataset_name):
+    name = "sea_surface_temperature"
+    cluster.run("ingest", dataset_name, GRID_SAMPLES / "l2p_amsr2.nc")
+    swath = client.dataset(dataset_name).select(name).astype("float64").regrid(1)
+    saved = swath.save_dataset(f"{dataset_name}_binned")
+    south = float(swath.to_xarray().lat[5]) - 0.5
+
+    query = saved.select(lat=(south, south + 20)).with_inputs(swath=swath)
+
+    assert (
+        float(abs(query.difference(f"swath:{name}").to_xarray()[f"{name}_difference"]).max()) == 0
+    )

@@ -1,5 +1,6 @@
 #include "plan/inputs/input_table.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "grid/axis_kind.h"
@@ -35,7 +36,26 @@ std::size_t InputTable::get_offset(std::size_t variable_index, const Region& reg
          (row_index * grid_.lon->size() + region.lon.begin) * element_bytes_[variable_index];
 }
 
-Status InputTable::copy_frame(ByteSpan frame, MutableByteSpan values) const {
+Status InputTable::write_bytes(std::size_t offset, ByteSpan bytes) {
+  if (offset > get_byte_count() || bytes.size() > get_byte_count() - offset) {
+    return make_error(ErrorCode::internal, "{} bytes at offset={} exceed the table of {} bytes",
+                      bytes.size(), offset, get_byte_count());
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!values_) {
+    values_ = std::make_shared<Block>(get_byte_count());
+    std::ranges::fill(values_->get_bytes(), std::byte{0});
+  }
+  if (!is_complete_) {
+    std::ranges::copy(bytes, values_->data() + offset);
+  } else if (std::memcmp(bytes.data(), values_->data() + offset, bytes.size()) != 0) {
+    return make_error(ErrorCode::filter_failed,
+                      "two runs gave different values, so one of its filters is not deterministic");
+  }
+  return {};
+}
+
+Status InputTable::write_frame(ByteSpan frame) {
   ResultBufferHeader header;
   std::memcpy(&header, frame.data(), std::min(frame.size(), sizeof(header)));
   const Region& region = header.region;
@@ -54,27 +74,21 @@ Status InputTable::copy_frame(ByteSpan frame, MutableByteSpan values) const {
   const std::byte* source = frame.data() + sizeof(header);
   for (Region rest = region; !rest.time.empty(); ++rest.time.begin) {
     for (rest.lat = region.lat; !rest.lat.empty(); ++rest.lat.begin, source += row_bytes) {
-      std::memcpy(&values[get_offset(header.variable_index, rest)], source, row_bytes);
+      NEARCUT_RETURN_IF_ERROR(
+          write_bytes(get_offset(header.variable_index, rest), {source, row_bytes}));
     }
   }
   return {};
 }
 
-Status InputTable::set_values(Block values) {
-  if (values.size() != get_byte_count()) {
-    return make_error(ErrorCode::internal, "the values of an input have {} bytes; expected {}",
-                      values.size(), get_byte_count());
-  }
+void InputTable::mark_complete() {
   const std::scoped_lock lock(mutex_);
-  if (!values_) {
-    values_ = std::make_shared<const Block>(std::move(values));
-  }
-  return {};
+  is_complete_ = true;
 }
 
 std::shared_ptr<const Block> InputTable::find_values() const {
   const std::scoped_lock lock(mutex_);
-  return values_;
+  return is_complete_ ? values_ : nullptr;
 }
 
 }  // namespace nearcut

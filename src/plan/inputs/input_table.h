@@ -12,7 +12,8 @@ namespace nearcut {
 
 /// All values of a small input, which every node of a job holds with the plan. Each variable is
 /// dense, in the order of the grid's axes, and of its output type, with NaN or the fill value in
-/// missing cells. The values are set once. Thread-safe.
+/// missing cells. Concurrent jobs of one plan write the same bytes to it, and thus need the memory
+/// only once. Thread-safe.
 class InputTable {
  public:
   explicit InputTable(const Schema& schema);
@@ -24,13 +25,15 @@ class InputTable {
   /// Returns the offset of the first cell of `region`.
   [[nodiscard]] std::size_t get_offset(std::size_t variable_index, const Region& region) const;
 
-  /// Copies the cells of a result frame (stream/result_buffer.h) into `values`, which has
-  /// get_byte_count() bytes.
-  [[nodiscard]] Status copy_frame(ByteSpan frame, MutableByteSpan values) const;
+  /// Copies `bytes` to `offset`. Once the table is complete, it returns ErrorCode::filter_failed if
+  /// they differ from its own.
+  [[nodiscard]] Status write_bytes(std::size_t offset, ByteSpan bytes);
+  /// Like write_bytes(), for the cells of a result frame (stream/result_buffer.h).
+  [[nodiscard]] Status write_frame(ByteSpan frame);
+  /// States that the caller has written all cells.
+  void mark_complete();
 
-  /// Has no effect if the values are set: those of one plan have the same bits in every run.
-  [[nodiscard]] Status set_values(Block values);
-  /// Returns null until the values are set.
+  /// Returns null until the table is complete.
   [[nodiscard]] std::shared_ptr<const Block> find_values() const;
 
  private:
@@ -39,7 +42,9 @@ class InputTable {
   /// Ends with the size of the table.
   std::vector<std::size_t> variable_offsets_ = {0};
   mutable std::mutex mutex_;
-  std::shared_ptr<const Block> values_;
+  /// Null until the first write.
+  std::shared_ptr<Block> values_;
+  bool is_complete_ = false;
 };
 
 }  // namespace nearcut

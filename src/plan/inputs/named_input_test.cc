@@ -27,13 +27,12 @@ std::shared_ptr<const QueryPlan> plan_with_input(const PlanCatalog& catalog, std
 
 void compute_tables(const QueryPlan& plan) {
   for (const PlannedInput* input : list_broadcast_inputs(plan)) {
-    Block values(input->table->get_byte_count());
     for (std::int64_t id = 0; id < input->plan->result_tiling.get_tile_count(); ++id) {
       for (const std::string& frame : compute_result_segment(*input->plan, id)) {
-        ASSERT_TRUE(input->table->copy_frame(as_byte_span(frame), values.get_bytes()));
+        ASSERT_TRUE(input->table->write_frame(as_byte_span(frame)));
       }
     }
-    ASSERT_TRUE(input->table->set_values(std::move(values)));
+    input->table->mark_complete();
   }
 }
 
@@ -106,6 +105,19 @@ TEST(NamedInputTest, TasksOfAnInputWithDatesKeepTheSegmentsOfTheQuery) {
       plan_with_input(catalog, R"("filters": [])", R"({"name": "correlation", "other": "x:sst"})");
 
   EXPECT_GT(plan->get_task_count(0), 10);
+}
+
+TEST(NamedInputTest, CompleteTableRefusesOtherValues) {
+  const auto plan = plan_with_input(make_catalog(8, 10, std::nullopt),
+                                    fmt::format(R"("filters": [{}])", kAreaMean),
+                                    R"({"name": "difference", "other": "x:sst_mean"})");
+  compute_tables(*plan);
+  compute_tables(*plan);
+
+  const Status status = plan->inputs.front()->table->write_bytes(0, as_byte_span("other"));
+
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::filter_failed);
 }
 
 TEST(NamedInputTest, ComputationIdFollowsTheInput) {

@@ -121,9 +121,10 @@ Result<PlannedInput> parse_series_input(const std::string& name, const Json& def
   input.time_series = input.schema.grid.time;
   input.table =
       std::make_shared<InputTable>(Schema{input.schema.grid, {{.output_type = DataType::float64}}});
-  Block block(input.table->get_byte_count());
-  std::ranges::transform(samples, reinterpret_cast<double*>(block.data()), &Sample::second);
-  NEARCUT_RETURN_IF_ERROR(input.table->set_values(std::move(block)));
+  std::vector<double> numbers;
+  std::ranges::transform(samples, std::back_inserter(numbers), &Sample::second);
+  NEARCUT_RETURN_IF_ERROR(input.table->write_bytes(0, std::as_bytes(std::span(numbers))));
+  input.table->mark_complete();
   return input;
 }
 
