@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cmath>
 #include <cstdint>
 #include <ranges>
 #include <string_view>
 
+#include "base/argument_text.h"
 #include "base/text.h"
 #include "net/http_exchange.h"
 
@@ -26,13 +26,10 @@ namespace nearcut {
 
 [[nodiscard]] inline Result<double> parse_number_parameter(std::string_view name,
                                                            std::string_view text) {
-  text = trim_whitespace(text);
-  double value = NAN;
-  const char* const end = text.data() + text.size();
-  if (std::from_chars(text.data(), end, value).ptr != end || !std::isfinite(value)) {
-    return make_error(ErrorCode::invalid_argument, "{}='{}' is not a number", name, text);
+  if (const std::optional<double> value = parse_number<double>(text)) {
+    return *value;
   }
-  return value;
+  return make_error(ErrorCode::invalid_argument, "{}='{}' is not a number", name, text);
 }
 
 /// Returns ErrorCode::invalid_argument if the URL has another query parameter.

@@ -516,6 +516,8 @@ def test_skewed_values_start_on_a_logarithmic_scale_and_errors_are_shown(cluster
 
         fill_fields(browser, Mask="quality > 3" + Keys.ENTER)
         browser.wait_for_text("unknown variable 'quality'", MAP)
+        browser.open_page(gateway, f'datasets/{name}?query={{"version":1}}')
+        browser.wait_for_text("has no field for 'version'")
 
 
 def test_search_narrows_the_list(browser, gateway, tiled_dataset, regional_dataset):

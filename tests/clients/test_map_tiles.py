@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
+import xarray as xr
 from PIL import Image
 
 from harness.cluster import start_cluster, wait_until
@@ -15,10 +16,12 @@ from harness.gateway import add_user, list_gateway_clients
 from harness.testing.gdal import read_raster
 from harness.testing.ingest import decode_sources, make_source, write_netcdf
 from harness.testing.manual import Shell
+from harness.testing.swaths import write_granules
 from harness.tiles import (
     assert_tile_shows,
     compute_pixel_means,
     fetch_tile,
+    get_pixel_edges,
     get_tile_path,
     locate_tile,
 )
@@ -134,6 +137,49 @@ def test_flags_are_sampled_and_not_averaged(cluster, gateway, dataset_name):
     values = np.unique(actual[~np.isnan(actual)]) * 5
     assert len(values) > 2
     np.testing.assert_allclose(values, values.round(), atol=0.02)
+
+
+def test_curvilinear_cells_are_drawn_at_their_positions(cluster, gateway, dataset_name, tmp_path):
+    rows, columns = np.mgrid[:60, :80] / 2
+    lat, lon = 20 + rows + columns / 2, 170 + columns - rows / 2
+    source = xr.Dataset(
+        {"north": (("y", "x"), lat), "east": (("y", "x"), lon)},
+        {
+            "lat": (("y", "x"), lat, {"units": "degrees_north"}),
+            "lon": (("y", "x"), lon, {"units": "degrees_east"}),
+        },
+    )
+    cluster.run("ingest", dataset_name, write_netcdf(source, tmp_path / "source.nc"))
+
+    for tile in (locate_tile(zoom, 45.1, 182.6) for zoom in (1, 4, 7, 12)):
+        lat_edges, lon_edges = get_pixel_edges(tile)
+        lon, lat = np.meshgrid(lon_edges[1:] % 360, lat_edges[:0:-1])
+        rows, columns = np.linalg.solve(
+            [[1, 0.5], [-0.5, 1]], [lat.ravel() - 20, lon.ravel() - 170]
+        )
+        margins = np.min([rows, 29.5 - rows, columns, 39.5 - columns], axis=0).reshape(lat.shape)
+        for name, expected, origin in (("north", lat, 10), ("east", lon, 150)):
+            limits = f"{origin},{origin + 64}"
+            image = fetch_tile(gateway, f"{dataset_name}/{name}/latest", tile, range=limits)
+            assert np.isnan(image[margins < -1.5]).all() and (margins > 1).any()
+            np.testing.assert_allclose(
+                (origin + 64 * image)[margins > 1], expected[margins > 1], atol=1
+            )
+    assert np.isnan(fetch_tile(gateway, f"{dataset_name}/east/latest", (5, 16, 16))).all()
+
+
+def test_swath_is_drawn_from_its_bins_of_each_day(cluster, gateway, dataset_name, tmp_path):
+    cluster.run("ingest", dataset_name, *write_granules(tmp_path, range(10)))
+    filters = [{"name": "regrid", "resolution": 0.5}]
+    bins = cluster.query({"dataset": dataset_name, "variables": ["sst"], "filters": filters}).sst
+
+    dates = gateway.request_json("GET", f"/tiles/{dataset_name}/axes.json")["times"]
+
+    assert len(dates) == 2
+    for date, field in zip([dates[0], "latest"], bins, strict=True):
+        for tile in [(0, 0, 0), (3, 2, 3), (3, 6, 4)]:
+            actual = fetch_tile(gateway, f"{dataset_name}/sst/{date}", tile, range=RANGE)
+            assert_tile_shows(actual, compute_pixel_means(field, tile), LIMITS)
 
 
 def test_kept_tiles_follow_corrections_and_restrictions(cluster, dataset_name, tmp_path):

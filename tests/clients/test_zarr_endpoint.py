@@ -13,11 +13,12 @@ import xarray as xr
 
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import add_user, list_gateway_clients
-from harness.testing.gdal import read_raster
+from harness.testing.gdal import describe_raster, read_raster
 from harness.testing.ingest import make_source, write_netcdf
 from harness.testing.manual import Shell
 from harness.testing.result_kinds import RESULT_KINDS
 from harness.testing.small_clusters import start_small_cluster
+from harness.testing.swaths import write_granules
 
 GDAL_HEADERS = {"Accept": "*/*"}
 
@@ -67,6 +68,9 @@ def test_xarray_and_gdal_read_a_dataset_of_several_tiles(cluster, gateways, data
     np.testing.assert_array_equal(
         read_second_day_with_gdal(gateways[0], dataset_name), expected.sst[1]
     )
+
+    source = f'ZARR:"/vsicurl/{gateways[0].url}/zarr/{dataset_name}":/sst:0'
+    assert "WGS 84" in describe_raster(source, gateways[0].token)["coordinateSystem"]["wkt"]
 
     cluster.run("dataset", "remove-steps", dataset_name, "--time", "2020-01-02")
     for name in (dataset_name, f"{dataset_name}@2"):
@@ -186,6 +190,20 @@ def test_failures_are_never_absent_chunks(
         assert gateway.send_request("GET", path).status == expected_status
     response = gateway.send_request("GET", f"/zarr/{dataset_name}/sst/0.0.0", None, GDAL_HEADERS)
     assert response.status == 200 and "error" in json.load(response)
+
+
+def test_curvilinear_grid_has_its_positions_and_a_swath_is_refused(
+    cluster, gateways, dataset_name, samples_directory, tmp_path
+):
+    for options in ([], ["--replace"]):
+        cluster.run("ingest", dataset_name, samples_directory / "nemo_curvilinear.nc", *options)
+        expected = cluster.query({"dataset": dataset_name})
+        assert_store_equals(open_store(gateways[0], dataset_name), expected)
+
+    cluster.run("ingest", dataset_name, *write_granules(tmp_path, [0]), "--replace")
+
+    error = gateways[0].request_json("GET", f"/zarr/{dataset_name}/.zmetadata")["error"]
+    assert "holds swaths" in error["message"]
 
 
 def test_only_keys_of_other_formats_are_absent(gateways, tiled_dataset):

@@ -32,6 +32,8 @@ constexpr double kMinRegridFactor = 1.5;
 constexpr std::int64_t kMaxStoredCellCount = kMaxMapResultBytes / sizeof(double);
 /// The outlines of the cells of a native grid are drawn with this many steps.
 constexpr double kStepsPerNativeCell = 16;
+/// The footprint of a track is much larger than its pixels.
+constexpr double kMaxBinDegrees = 0.5;
 constexpr std::int64_t kMaxListedStepCount = 20000;
 
 double get_pixel_degrees(const GeographicExtent& extent) {
@@ -89,7 +91,7 @@ double estimate_cell_degrees(const Dataset& dataset) {
 /// Returns the coarsest resolution that is at most `max_degrees`, but not below `min_degrees`.
 double choose_resolution(double max_degrees, double min_degrees) {
   if (min_degrees > kResolutions.front()) {
-    return min_degrees > 1 ? 2 : (min_degrees > 0.5 ? 1 : 0.5);
+    return kMaxBinDegrees;
   }
   double resolution = kResolutions.front();
   for (const double finer : kResolutions) {

@@ -15,6 +15,7 @@
 #include "gateway/versioned_name.h"
 #include "gateway/zarr/zarr_store.h"
 #include "grid/axis_kind.h"
+#include "output/file_conventions.h"
 #include "output/zarr_metadata.h"
 
 namespace nearcut {
@@ -168,6 +169,12 @@ class ZarrService final : public Service {
     exchange.set_stall_timeout(gateway_.context.config.client_stall_timeout);
     if (const auto chunk_key = parse_chunk_key(key)) {
       return serve_chunk(*chunk_key, exchange);
+    }
+    if (key == kGdalSidecarKey) {
+      NEARCUT_ASSIGN_OR_RETURN(const std::string text,
+                               open_store(exchange).and_then(&ZarrStore::format_sidecar));
+      return text.empty() ? send_unknown_key(exchange, key)
+                          : send_body(exchange, "text/plain", as_byte_span(text));
     }
     return is_document_key(key) ? serve_document(key, exchange) : send_unknown_key(exchange, key);
   }

@@ -224,12 +224,23 @@ Result<Json> ZarrStore::describe_metadata() const {
   return metadata;
 }
 
+Result<std::string> ZarrStore::format_sidecar() const {
+  NEARCUT_ASSIGN_OR_RETURN(ResultDescription description, describe_whole_dataset(dataset));
+  const ResultVariable mapping = extract_grid_mapping(description);
+  return format_gdal_sidecar(description, mapping);
+}
+
 bool ZarrStore::may_hold_later_steps(const ChunkKey& key) const {
-  // Coordinates are read once, so those of other axes need no exception.
-  return has_growing_time_axis(*this) &&
-         (!is_data_chunk(key) ||
-          key.position.front() >=
-              dataset->grid.time->size() / choose_data_layout(*this).chunk_shape.front());
+  if (!has_growing_time_axis(*this)) {
+    return false;
+  }
+  const Axis& time = *dataset->grid.time;
+  if (is_data_chunk(key)) {
+    return key.position.front() >= time.size() / choose_data_layout(*this).chunk_shape.front();
+  }
+  return key.array_name.starts_with(time.name) ||
+         std::ranges::count(time.auxiliary_coordinates, key.array_name,
+                            &AuxiliaryCoordinate::name) > 0;
 }
 
 bool ZarrStore::is_data_chunk(const ChunkKey& key) const {

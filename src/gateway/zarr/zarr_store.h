@@ -42,6 +42,9 @@ struct ZarrStore {
   /// Returns an object that maps the key of each document, except ".zmetadata", to the document.
   [[nodiscard]] Result<Json> describe_metadata() const;
 
+  /// Returns the result of format_gdal_sidecar().
+  [[nodiscard]] Result<std::string> format_sidecar() const;
+
   /// Returns false if no append can change the chunk at `key`.
   [[nodiscard]] bool may_hold_later_steps(const ChunkKey& key) const;
 

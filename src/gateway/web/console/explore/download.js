@@ -4,7 +4,7 @@ import { sendRequest } from "../api.js";
 import { createBlock, createButton, createErrorMessage } from "../components.js";
 import { createElement } from "../dom.js";
 
-const EXTENSIONS = { NetCDF: "nc", CSV: "csv" };
+const EXTENSIONS = { NetCDF: "nc", CSV: "csv", GeoTIFF: "tif" };
 
 async function saveFile(query, extension, signal) {
   const options = { method: "POST", body: query, signal };

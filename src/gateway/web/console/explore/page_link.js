@@ -1,8 +1,28 @@
 // Keeps the query and the map of a dataset's page in the URL's fragment, which no request contains.
 // A URL without parameters gets those that the page last had in this tab.
 
+const QUERY_KEYS = ["dataset", "variables", "box", "inputs", "filters"];
+
+/** Throws for a query of which the page would show only a part. */
+function parseQuery(text, dataset, axisNames) {
+  try {
+    const query = JSON.parse(text);
+    const [unknownName] = [
+      [Object.keys(query), QUERY_KEYS],
+      [Object.keys(query.box ?? {}), axisNames],
+      [query.variables ?? [], dataset.variable_names],
+    ].flatMap(([names, validNames]) => names.filter((name) => !validNames.includes(name)));
+    if (unknownName !== undefined) {
+      throw new Error(`the page of dataset '${dataset.name}' has no field for '${unknownName}'`);
+    }
+    return query;
+  } catch (error) {
+    throw new Error(`cannot read the link's query: ${error.message}`);
+  }
+}
+
 /** Returns the initial `state`, its parsed `query`, and `update`, which sets some parameters. */
-export function openPageLink(dataset, pageSignal) {
+export function openPageLink(dataset, axisNames, pageSignal) {
   const storageKey = `nearcut-page-${dataset.uuid}`;
   const [path, text = sessionStorage.getItem(storageKey) ?? ""] = location.hash.split(/\?(.*)/);
   const parameters = new URLSearchParams(text);
@@ -18,9 +38,5 @@ export function openPageLink(dataset, pageSignal) {
     }
   };
   const state = Object.fromEntries(parameters);
-  try {
-    return { state, query: JSON.parse(state.query ?? "{}"), update };
-  } catch (error) {
-    throw new Error(`the link's query is incomplete or malformed: ${error.message}`);
-  }
+  return { state, query: parseQuery(state.query ?? "{}", dataset, axisNames), update };
 }

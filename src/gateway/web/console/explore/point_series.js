@@ -2,6 +2,7 @@
 
 import { createBlock, createButton, createNote } from "../components.js";
 import { createElement } from "../dom.js";
+import { WORLD_OFFSETS } from "../map/base_map.js";
 import { runQuery } from "../result_stream.js";
 import { createRenderer } from "../tasks.js";
 import { createResultView } from "./result_view.js";
@@ -29,7 +30,7 @@ export function createPointSeries(dataset, map, readSelection, onChange, pageSig
   const closeButton = createButton("✕", () => showPoint(), { class: "icon", "aria-label": "Close" });
   const element = createBlock("stack point-series", createBlock("row", title, closeButton), content);
   const renderContent = createRenderer(content, pageSignal);
-  const marker = L.circleMarker([0, 0], { ...MARKER_STYLE, interactive: false });
+  const markers = L.layerGroup().addTo(map);
   let currentPoint;
   /** `point` is a latitude and a longitude, or undefined to hide the series. */
   const showPoint = (point) => {
@@ -37,13 +38,15 @@ export function createPointSeries(dataset, map, readSelection, onChange, pageSig
     element.hidden = !point;
     onChange({ point });
     content.replaceChildren(createNote("Loading…"));
+    markers.clearLayers();
     renderContent(async (signal) => {
       if (!point) {
-        marker.remove();
         return [];
       }
-      marker.setLatLng(point).addTo(map);
       const { lat, lng } = L.latLng(point).wrap();
+      for (const offset of WORLD_OFFSETS) {
+        L.circleMarker([lat, lng + offset], { ...MARKER_STYLE, interactive: false }).addTo(markers);
+      }
       title.textContent = `At lat ${lat}, lon ${Number(lng.toFixed(4))}`;
       const query = makeSeriesQuery(dataset, readSelection(), [lat, lng]);
       return createResultView(await runQuery(query, signal));

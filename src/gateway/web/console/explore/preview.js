@@ -107,6 +107,7 @@ export function createPreview({ dataset, axes, variableNames, state, onSelect, o
   const renderStatus = createRenderer(status, signal);
   // The fitted limits stay while the time changes, so that steps can be compared.
   let fittedRange;
+  let tileUrl = "";
   let isScaleChosen = Boolean(state.scale);
   const refitColors = () => {
     fittedRange = undefined;
@@ -174,6 +175,7 @@ export function createPreview({ dataset, axes, variableNames, state, onSelect, o
     layer.on("tileerror", ({ error }) => status.replaceChildren(createErrorMessage(error.message)));
     layer.on("loading load", ({ type }) => (baseMap.element.ariaBusy = type === "loading"));
     baseMap.showLayer(layer);
+    tileUrl = `${new URL(`tiles/${path}`, location.href)}/{z}/{x}/{y}.png?${formatParameters(parameters)}`;
     colors.showLegend(legend, formatNameWithUnits({ ...dataset.variables[variable], name: variable }));
     onChange({ variable, time: slider.getTime(), ...parameters });
   }
@@ -218,8 +220,11 @@ export function createPreview({ dataset, axes, variableNames, state, onSelect, o
     createField("Mask", maskInput),
     colors.fields,
   );
+  const urlButton = createButton("Copy tile URL", () => navigator.clipboard.writeText(tileUrl), {
+    title: "For an XYZ connection in QGIS",
+  });
   const element = createCard(
-    ["Map", createNote("Click for a series · Shift and drag for a box")],
+    ["Map", createNote("Click for a series · Shift and drag for a box"), urlButton],
     fields,
     slider.element,
     status,

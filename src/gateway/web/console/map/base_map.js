@@ -10,6 +10,8 @@ import { createLandLayers } from "./land.js";
 const MAX_FITTED_LATITUDE = 62;
 // Zoom levels are whole, so a view that crops this much at each edge is better than the next one.
 const MAX_CROPPED_FRACTION = 0.12;
+// The map repeats the world, so a shape is drawn at these distances in longitude.
+export const WORLD_OFFSETS = [-720, -360, 0, 360, 720];
 const MAX_ZOOM = 18;
 const MAGNIFYING_ZOOM_COUNT = 6;
 

@@ -1,6 +1,7 @@
 // Lets the user drag a box on a map, after a click on a button or with the shift key.
 
 import { createButton } from "../components.js";
+import { WORLD_OFFSETS } from "./base_map.js";
 
 const MIN_DRAG_PIXELS = 4;
 const STYLE = { color: "#e8362f", weight: 2, fillColor: "#fff", fillOpacity: 0.2, interactive: false };
@@ -19,7 +20,6 @@ function convertToBox(map, start, end) {
   };
 }
 
-/** The map repeats the world, so a box has a rectangle in each copy near the first. */
 function createRectangles(box) {
   if (!box.lat && !box.lon) {
     return [];
@@ -27,7 +27,7 @@ function createRectangles(box) {
   const [south, north] = box.lat ?? [-90, 90];
   const [west, east] = box.lon ?? [-180, 180];
   const span = east >= west ? Math.min(east - west, 360) : 360 - ((west - east) % 360);
-  return [-720, -360, 0, 360].map((offset) => {
+  return WORLD_OFFSETS.map((offset) => {
     const corners = [
       [south, west + offset],
       [north, west + offset + span],

@@ -52,8 +52,8 @@ function sortVariableNames({ variables, variable_names, swath }) {
 
 function createQueryEditor(dataset, axes, pageSignal) {
   const variableNames = sortVariableNames(dataset);
-  const link = openPageLink(dataset, pageSignal);
   const boxAxes = listBoxAxes(dataset, axes);
+  const link = openPageLink(dataset, Object.keys(boxAxes), pageSignal);
   const selection = createSelectionForm(boxAxes, variableNames, link.query, updateQuery);
   const defaultFilters = dataset.swath ? [{ name: "regrid", resolution: 0.25 }] : [];
   const chain = createChainBuilder(link.query.filters ?? defaultFilters, updateQuery);
