@@ -118,6 +118,28 @@ def compare_concurrent_queries(cluster: Cluster, workload: MixedWorkload) -> Jso
     return summarize_runs(f"{CLIENT_COUNT} main jobs", seconds, cpu_seconds)
 
 
+def compare_python_filters(cluster: Cluster, sst: nearcut.Query) -> JsonObject:
+    """Compares functions of one cell with their C++ forms, which count as built in."""
+
+    @nearcut.define_filter(outputs="sst_excess")
+    def compute_excess(sst: float) -> float:
+        return 1.5 * (0.0 if sst < 300 else sst - 300)
+
+    @nearcut.define_filter(outputs="sst_growth")
+    def compute_growth(sst: float) -> float:
+        return math.exp(0.0633 * (sst - 273.15))
+
+    return {
+        name: compare_queries(
+            cluster,
+            sst.filter(f"registered_{name}").reduce_time("mean"),
+            sst.apply(function).reduce_time("mean"),
+            f"sst_{name}_mean",
+        )
+        for name, function in (("excess", compute_excess), ("growth", compute_growth))
+    }
+
+
 def measure_registered_filters(
     cluster: Cluster, seed: int, day_count: int = DAY_COUNT
 ) -> JsonObject:
@@ -140,6 +162,7 @@ def measure_registered_filters(
                 "sst_mean",
             ),
         }
+        python_figures = compare_python_filters(cluster, sst)
     cluster.run("dataset", "delete", DATASET)
     concurrent_day_count = math.ceil(CONCURRENT_DAY_COUNT * day_count / DAY_COUNT)
     generate_dataset(cluster, concurrent_day_count, seed, name=CONCURRENT_DATASET)
@@ -150,6 +173,8 @@ def measure_registered_filters(
     return {
         "min_registered_rate_ratio": min(entry["rate_ratio"] for entry in figures.values()),
         "registered_filters": figures,
+        "min_python_rate_ratio": min(entry["rate_ratio"] for entry in python_figures.values()),
+        "python_filters": python_figures,
     }
 
 

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from typing import Any
 
-import dask.array
 import numpy as np
 import xarray as xr
 
@@ -26,40 +25,6 @@ def draw_positions(data: StudyData, sst: xr.Dataset) -> dict[str, np.ndarray]:
     return positions
 
 
-def find_indices(sst: xr.Dataset, positions: dict[str, np.ndarray], method: Any) -> np.ndarray:
-    return np.array([sst.indexes[axis].get_indexer(positions[axis], method) for axis in positions])
-
-
-def gather_cells(sst: xr.Dataset, indices: Any) -> dask.array.Array:
-    """Returns the decoded cells at `indices`, which have one shape whose first axis is `point`.
-
-    This is several times as fast as `sel` or `isel` of xarray: each chunk is indexed once, and only
-    the gathered values are decoded.
-    """
-    encoding = sst.sst.encoding
-    stored = xr.open_zarr(sst.encoding["source"], mask_and_scale=False, consolidated=False).sst.data
-    steps, rows, columns = (array.ravel() for array in np.broadcast_arrays(*indices))
-    edges = np.cumsum([0, *stored.chunks[0]])
-    order = np.argsort(steps.astype(np.int16), kind="stable")
-    parts = np.split(order, np.searchsorted(steps[order], edges[1:-1]))
-
-    def index_chunk(chunk: np.ndarray, block_id: tuple[int, ...]) -> np.ndarray:
-        part = parts[block_id[0]]
-        return chunk[steps[part] - edges[block_id[0]], rows[part], columns[part]]
-
-    def decode_cells(sorted_values: np.ndarray) -> np.ndarray:
-        values = np.empty_like(sorted_values)
-        values[order] = sorted_values
-        decoded = values * encoding["scale_factor"] + encoding["add_offset"]
-        return np.where(values == encoding["_FillValue"], np.nan, decoded)
-
-    gathered = stored.map_blocks(
-        index_chunk, chunks=(tuple(map(len, parts)),), drop_axis=(1, 2), meta=stored._meta.ravel()
-    )
-    decoded = gathered.rechunk(-1).map_blocks(decode_cells, meta=np.empty(0))
-    return decoded.reshape(np.broadcast_shapes(*(array.shape for array in indices)))
-
-
 def compare_track(
     build_peer: Callable[[xr.Dataset, dict[str, np.ndarray]], xr.Dataset], **parameters: Any
 ) -> Study:
@@ -72,24 +37,32 @@ def compare_track(
     return create_comparison
 
 
+def gather_cells(sst: xr.Dataset, positions: dict[str, np.ndarray], radius: int) -> xr.DataArray:
+    """Returns the squares of cells around the positions. Only those are decoded."""
+    stored = xr.open_zarr(sst.encoding["source"], mask_and_scale=False, consolidated=False)
+    indexers = {
+        axis: xr.DataArray(sst.indexes[axis].get_indexer(values, "nearest"), dims="point")
+        for axis, values in positions.items()
+    }
+    offsets = np.mgrid[-radius : radius + 1, -radius : radius + 1].reshape(2, -1)
+    for axis, axis_offsets in zip(("lat", "lon"), offsets, strict=True):
+        indexers[axis] = indexers[axis] + xr.DataArray(axis_offsets, dims="cell")
+    return xr.decode_cf(stored.drop_vars(list(positions)).isel(indexers)).sst
+
+
 def sample_nearest(sst: xr.Dataset, positions: dict[str, np.ndarray]) -> xr.Dataset:
-    return xr.Dataset(
-        {"sst": ("point", gather_cells(sst, find_indices(sst, positions, "nearest")))}
-    )
+    return gather_cells(sst, positions, 0).squeeze("cell").to_dataset()
 
 
 def sample_windows(sst: xr.Dataset, positions: dict[str, np.ndarray]) -> xr.Dataset:
-    steps, rows, columns = find_indices(sst, positions, "nearest")[..., None]
-    row_offsets, column_offsets = np.mgrid[-2:3, -2:3].reshape(2, -1)
-    cells = gather_cells(sst, (steps, rows + row_offsets, columns + column_offsets))
-
     def compute_medians(values: np.ndarray) -> np.ndarray:
         """np.nanmedian takes several times as long."""
         counts = np.isfinite(values).sum(1, keepdims=True)
         middle = np.hstack([np.maximum(counts - 1, 0) // 2, counts // 2])
         return np.take_along_axis(np.sort(values), middle, 1).mean(1)
 
-    medians = cells.rechunk(-1).map_blocks(compute_medians, drop_axis=1, meta=np.empty(0))
+    cells = gather_cells(sst, positions, 2).chunk(cell=-1).data
+    medians = cells.map_blocks(compute_medians, drop_axis=1, meta=np.empty(0))
     return xr.Dataset({"sst_median": ("point", medians)})
 
 

@@ -14,9 +14,9 @@ CsvRecord read_csv_record(std::span<const std::string_view> lines, char delimite
     bool follows_closing_quote = false;
     for (const char character : lines[index]) {
       std::string& field = record.fields.back();
-      const bool may_open_quote =
-          std::exchange(follows_closing_quote, false) || trim_whitespace(field).empty();
-      if (character == '"' && (is_quoted || may_open_quote)) {
+      const bool is_doubled = std::exchange(follows_closing_quote, false);
+      if (character == '"' && (is_quoted || is_doubled || trim_whitespace(field).empty())) {
+        field.append(is_doubled ? 1 : 0, '"');
         follows_closing_quote = is_quoted;
         is_quoted = !is_quoted;
       } else if (character == delimiter && !is_quoted) {

@@ -89,7 +89,8 @@ std::vector<Parameter> make_output_parameters(bool is_output_required) {
        .value_name = "INTEGER"}};
 }
 
-Status download_to_output(const Arguments& arguments, const std::string& query_text) {
+Status download_to_output(const Arguments& arguments, const std::string& query_text,
+                          PointColumns point_columns) {
   // float32 holds these integers exactly.
   constexpr std::int64_t kMaxMissingValue = 1 << 24;
   const std::optional<std::int64_t> missing_value = arguments.find_integer("--missing-value");
@@ -101,6 +102,10 @@ Status download_to_output(const Arguments& arguments, const std::string& query_t
                       [&](const Connection& connection, DownloadOptions options) {
                         options.is_output_compressed = arguments.has_value("--compress");
                         options.missing_value = missing_value;
+                        if (!point_columns.rows.empty()) {
+                          options.point_columns =
+                              std::make_shared<PointColumns>(std::move(point_columns));
+                        }
                         return download_query(connection, query_text, options);
                       });
 }

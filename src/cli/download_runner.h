@@ -15,7 +15,8 @@ namespace nearcut {
 [[nodiscard]] std::vector<Parameter> make_output_parameters(bool is_output_required);
 
 /// Runs a query and writes its result as the options of both functions above say.
-[[nodiscard]] Status download_to_output(const Arguments& arguments, const std::string& query_text);
+[[nodiscard]] Status download_to_output(const Arguments& arguments, const std::string& query_text,
+                                        PointColumns point_columns = {});
 
 /// Returns a function that tells whether one of the signals has arrived. A second signal ends the
 /// process at once. A hangup stays ignored under nohup.

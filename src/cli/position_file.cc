@@ -12,6 +12,7 @@
 #include "cli/position_modifiers.h"
 #include "filters/select/position_arrays.h"
 #include "grid/date_text.h"
+#include "output/csv_file.h"
 
 namespace nearcut {
 namespace {
@@ -87,11 +88,11 @@ std::string classify_archive_heading(std::string_view heading) {
   return letters == "lng" ? "lon" : "";
 }
 
-/// Maps "lat", "lon", "date" and "time" to headings.
+/// Maps "lat", "lon", "level", "date" and "time" to headings.
 using ColumnNames = std::map<std::string, std::string>;
 
 Result<ColumnNames> parse_column_names(std::string_view text) {
-  const std::vector<std::string> keys = {"lat", "lon", "date", "time"};
+  const std::vector<std::string> keys = {"lat", "lon", "level", "date", "time"};
   ColumnNames names;
   for (const std::string_view element : split_list(text)) {
     const std::size_t separator_index = element.find('=');
@@ -108,8 +109,10 @@ Result<ColumnNames> parse_column_names(std::string_view text) {
 
 class PositionParser {
  public:
-  PositionParser(bool has_time, ColumnNames column_names)
-      : has_time_(has_time), column_names_(std::move(column_names)) {}
+  PositionParser(bool has_time, ColumnNames column_names, PointColumns* point_columns)
+      : has_time_(has_time),
+        column_names_(std::move(column_names)),
+        point_columns_(point_columns) {}
 
   /// Reads the record at the start of `lines`, and returns the number of its lines.
   Result<std::size_t> add_record(Lines lines, std::size_t line_number) {
@@ -149,14 +152,14 @@ class PositionParser {
  private:
   bool has_header() const {
     return columns_.contains("lat") && columns_.contains("lon") &&
-           (!has_time_ || columns_.size() > 2) &&
+           (!has_time_ || columns_.contains("date") || columns_.contains("time")) &&
            std::ranges::all_of(column_names_, [this](const auto& entry) {
              return !is_needed(entry.first) || columns_.contains(entry.first);
            });
   }
 
   bool is_needed(const std::string& key) const {
-    return key == "lat" || key == "lon" || (has_time_ && !key.empty());
+    return key == "lat" || key == "lon" || key == "level" || (has_time_ && !key.empty());
   }
 
   /// Returns the meaning of each heading, or "".
@@ -240,6 +243,11 @@ class PositionParser {
         static const std::regex time_word("time|hour|hhmm|utc|gmt|^h[rh]?s?$", std::regex::icase);
         record_ignored_time(headings, time_word);
         NEARCUT_ASSIGN_OR_RETURN(modifiers_, PositionModifiers::create(headings, columns_));
+        if (point_columns_ != nullptr) {
+          *point_columns_ = {};
+          const auto heading_count = headings.size() - std::ranges::count(headings, "");
+          point_columns_->headings = heading_count > columns_.size() ? headings : Fields();
+        }
         return std::max<std::size_t>(line_count, 1);
       }
     }
@@ -248,7 +256,7 @@ class PositionParser {
 
   /// Records the first field of an ignored column that `pattern` marks as a time of day.
   void record_ignored_time(Fields fields, const std::regex& pattern) {
-    if (!has_time_ || !ignored_time_message_.empty() ||
+    if (!has_time_ || has_time_of_day_ || !ignored_time_message_.empty() ||
         (columns_.contains("date") && columns_.contains("time"))) {
       return;
     }
@@ -320,23 +328,34 @@ class PositionParser {
     return {};
   }
 
+  Result<double> read_number(const Fields& fields, const char* key, std::string_view form) const {
+    std::string text = fields[columns_.at(key)];
+    std::ranges::replace(text, ',', '.');
+    if (const std::optional<double> number = parse_number<double>(text)) {
+      return *number;
+    }
+    return make_error(ErrorCode::invalid_argument, "{} is '{}'; expected {}", key,
+                      fields[columns_.at(key)], form);
+  }
+
   Status add_position(const Fields& fields) {
     record_summary_label(fields);
     for (const char* key : {"lat", "lon"}) {
-      std::string text = fields[columns_.at(key)];
-      std::ranges::replace(text, ',', '.');
-      const std::optional<double> degrees = parse_number<double>(text);
-      if (!degrees) {
-        return make_error(ErrorCode::invalid_argument,
-                          "{} is '{}'; expected decimal degrees, as in -12.5", key,
-                          fields[columns_.at(key)]);
-      }
+      NEARCUT_ASSIGN_OR_RETURN(const double degrees,
+                               read_number(fields, key, "decimal degrees, as in -12.5"));
       NEARCUT_ASSIGN_OR_RETURN(const double signed_degrees,
-                               modifiers_.apply_hemisphere(key, *degrees, fields));
+                               modifiers_.apply_hemisphere(key, degrees, fields));
       positions_[key].push_back(signed_degrees);
     }
     NEARCUT_RETURN_IF_ERROR(check_position(positions_["lat"].back().get<double>(),
                                            positions_["lon"].back().get<double>()));
+    if (columns_.contains("level")) {
+      NEARCUT_ASSIGN_OR_RETURN(const double level, read_number(fields, "level", "a number"));
+      positions_["level"].push_back(level);
+    }
+    if (point_columns_ != nullptr && !point_columns_->headings.empty()) {
+      point_columns_->rows.push_back(format_csv_fields(fields));
+    }
     if (has_time_) {
       NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_time_text(fields));
       if (const double number = parse_number<double>(text).value_or(0);
@@ -369,6 +388,7 @@ class PositionParser {
 
   const bool has_time_;
   const ColumnNames column_names_;
+  PointColumns* const point_columns_;
   PositionModifiers modifiers_;
   bool is_first_row_labelled_ = false;
   bool follows_summary_row_ = false;
@@ -392,9 +412,9 @@ class PositionParser {
 }  // namespace
 
 Result<Json> parse_position_file(std::string_view text, bool has_time,
-                                 std::string_view column_names) {
+                                 std::string_view column_names, PointColumns* point_columns) {
   NEARCUT_ASSIGN_OR_RETURN(ColumnNames names, parse_column_names(column_names));
-  PositionParser parser(has_time, std::move(names));
+  PositionParser parser(has_time, std::move(names), point_columns);
   const std::vector<std::string_view> lines = split_lines(text);
   for (std::size_t index = 0; index < lines.size();) {
     const Result<std::size_t> line_count =

@@ -142,10 +142,16 @@ Result<std::string> PositionModifiers::apply_time_zone(const std::string& time_t
   // Without a colon or a prefix, the sign is ambiguous: ships count zones westward.
   static const std::regex offset(
       R"((?:(?:utc|gmt) ?(?=[+-])|(?=[+-]\d\d?:?\d\d$))([+-]\d\d?(:?\d\d)?))", std::regex::icase);
-  const bool has_zone = is_time_in_utc_ || matches_pattern(time_text, stated_zone);
+  // The tests of single characters spare most fields the regular expressions, which are slow.
+  const bool may_have_zone = time_text.find_first_of("zZuUgG+") != std::string::npos ||
+                             time_text.find('-', time_text.find(':')) != std::string::npos;
+  const bool has_zone =
+      is_time_in_utc_ || (may_have_zone && matches_pattern(time_text, stated_zone));
   for (const std::size_t index : other_indices_) {
     if (does_half_day_change_time(row[index], time_text) ||
-        (!has_zone && !zone_index_ && matches_pattern(row[index], zone_name))) {
+        (!has_zone && !zone_index_ &&
+         std::isupper(static_cast<unsigned char>(row[index][0])) != 0 &&
+         matches_pattern(row[index], zone_name))) {
       return make_error(ErrorCode::invalid_argument,
                         "'{}' in column '{}' may be a time zone or a half of the day; write the "
                         "times in UTC with 24 hours, and delete the column",

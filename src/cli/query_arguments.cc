@@ -120,16 +120,36 @@ Status append_polygon(const Flag& flag, Json& query) {
   return {};
 }
 
-Status append_positions(const std::string& column_names, const Flag& flag, Json& query) {
+Status append_positions(const std::string& column_names, PointColumns* point_columns,
+                        const Flag& flag, Json& query) {
   const std::string name = get_key(flag);
   const std::string description = fmt::format("the {} file '{}'", name, flag.text);
   NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_text_file(flag.text, description));
-  Result<Json> filter = parse_position_file(text, /*has_time=*/name == "track", column_names);
+  Result<Json> filter =
+      parse_position_file(text, /*has_time=*/name == "track", column_names, point_columns);
   if (!filter) {
     return make_error(filter.error().code, "{}: {}", description, filter.error().message);
   }
   (*filter)["name"] = name;
   query["filters"].push_back(*std::move(filter));
+  return {};
+}
+
+/// Sets the parameter of the filter of --track or --points that --track-KEY names.
+Status set_matchup_parameter(const Flag& flag, Json& query) {
+  Json& filters = query["filters"];
+  const auto filter = std::find_if(filters.rbegin(), filters.rend(), [](const Json& element) {
+    return element.contains("lat") && element["lat"].is_array();
+  });
+  if (filter == filters.rend()) {
+    return make_error(ErrorCode::invalid_argument, "{} must follow --track or --points", flag.name);
+  }
+  const std::string key = flag.name.substr(flag.name.rfind('-') + 1);
+  if (key == "window") {
+    NEARCUT_ASSIGN_OR_RETURN((*filter)[key], parse_flag_number(flag, flag.text, "a number"));
+  } else {
+    (*filter)[key] = key == "method" ? Json(flag.text) : Json(split_list(flag.text));
+  }
   return {};
 }
 
@@ -167,8 +187,9 @@ struct QueryFlag {
   Parameter parameter;
 };
 
-std::vector<QueryFlag> list_query_flags(const std::string& column_names = "") {
-  const auto append_file = std::bind_front(append_positions, column_names);
+std::vector<QueryFlag> list_query_flags(const std::string& column_names = "",
+                                        PointColumns* point_columns = nullptr) {
+  const auto append_file = std::bind_front(append_positions, column_names, point_columns);
   return {
       {set_text, {.name = "--dataset", .help = "The dataset to read", .value_name = "NAME"}},
       {set_version,
@@ -221,6 +242,18 @@ std::vector<QueryFlag> list_query_flags(const std::string& column_names = "") {
        {.name = "--track-columns",
         .help = "The headings of the file of --track or --points, if they are unusual",
         .value_name = "time=A,lat=B,lon=C"}},
+      {set_matchup_parameter,
+       {.name = "--track-method",
+        .help = "How --track or --points samples: nearest or linear",
+        .value_name = "METHOD"}},
+      {set_matchup_parameter,
+       {.name = "--track-window",
+        .help = "Summarize a square of N by N cells at each position",
+        .value_name = "N"}},
+      {set_matchup_parameter,
+       {.name = "--track-statistics",
+        .help = "The statistics of that square, such as median,std,count",
+        .value_name = "STATISTICS"}},
       {append_filter,
        {.name = "--filter",
         .help = "Any filter. All filters run in the order of their flags",
@@ -262,10 +295,10 @@ std::vector<Parameter> make_query_parameters() {
   return parameters;
 }
 
-Result<std::string> build_query_text(const Arguments& arguments) {
+Result<std::string> build_query_text(const Arguments& arguments, PointColumns* point_columns) {
   const std::optional<std::string> path = arguments.find_text("QUERY");
   const std::vector<QueryFlag> definitions =
-      list_query_flags(arguments.find_text("--track-columns").value_or(""));
+      list_query_flags(arguments.find_text("--track-columns").value_or(""), point_columns);
   Json query = Json::object();
   for (const Flag& flag : arguments.get_values()) {
     const auto definition = std::ranges::find_if(

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "output/point_columns.h"
 
 namespace nearcut {
 
@@ -12,7 +13,9 @@ namespace nearcut {
 [[nodiscard]] std::vector<Parameter> make_query_parameters();
 
 /// Returns the query that `arguments` state, as a JSON object. The server validates its contents.
-[[nodiscard]] Result<std::string> build_query_text(const Arguments& arguments);
+/// `point_columns` receives the columns of the file of --track or --points.
+[[nodiscard]] Result<std::string> build_query_text(const Arguments& arguments,
+                                                   PointColumns* point_columns = nullptr);
 
 /// Parses a flag such as --lat: one number, or FIRST:LAST.
 [[nodiscard]] Result<std::array<double, 2>> parse_number_range(const Arguments::Value& flag);

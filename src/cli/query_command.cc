@@ -22,8 +22,13 @@ Status run_query(const Arguments& arguments) {
     return make_error(ErrorCode::invalid_argument, "--output, --detach or --save-as is required");
   }
   NEARCUT_RETURN_IF_ERROR(mark_output_outdated(arguments.get_text("--output")));
-  NEARCUT_ASSIGN_OR_RETURN(const std::string query_text, build_query_text(arguments));
-  return download_to_output(arguments, query_text);
+  const bool is_csv =
+      get_output_format(arguments.get_text("--output")).value_or(OutputFormat::netcdf) ==
+      OutputFormat::csv;
+  PointColumns columns;
+  NEARCUT_ASSIGN_OR_RETURN(const std::string query_text,
+                           build_query_text(arguments, is_csv ? &columns : nullptr));
+  return download_to_output(arguments, query_text, std::move(columns));
 }
 
 }  // namespace

@@ -7,7 +7,9 @@
 #include <cstring>
 #include <deque>
 #include <future>
+#include <set>
 
+#include "base/argument_text.h"
 #include "grid/time_units.h"
 #include "memory/block_pool.h"
 #include "output/coordinate_labels.h"
@@ -146,7 +148,8 @@ bool holds_times(const ResultVariable& variable) {
 }
 
 Result<Block> format_rows(const ResultSpool& spool,
-                          std::span<const std::vector<std::string>> labels, IndexRange cells) {
+                          std::span<const std::vector<std::string>> labels,
+                          std::span<const std::string> point_rows, IndexRange cells) {
   const ResultDescription& description = spool.get_description();
   std::vector<CoordinateColumn> columns;
   std::size_t row_bytes = description.variables.size() * kMaxFieldBytes;
@@ -172,7 +175,14 @@ Result<Block> format_rows(const ResultSpool& spool,
     types.push_back(description.variables[index].type);
     are_times.push_back(holds_times(description.variables[index]));
   }
-  Block text(cells.size() * row_bytes);
+  const auto get_point_row = [&](std::int64_t row) -> const std::string& {
+    return point_rows[(cells.begin + row) % point_rows.size()];
+  };
+  std::size_t text_bytes = cells.size() * row_bytes;
+  for (std::int64_t row = 0; row < cells.size() && !point_rows.empty(); ++row) {
+    text_bytes += get_point_row(row).size() + 1;
+  }
+  Block text(text_bytes);
   char* const begin = reinterpret_cast<char*>(text.data());
   char* end = begin;
   for (std::int64_t row = 0; row < cells.size(); ++row) {
@@ -189,6 +199,10 @@ Result<Block> format_rows(const ResultSpool& spool,
                 : format_number(value, types[index], end);
       *end++ = ',';
     }
+    if (!point_rows.empty()) {
+      end = std::ranges::copy(get_point_row(row), end).out;
+      *end++ = ',';
+    }
     // Readers skip blank lines.
     if (--end == row_begin) {
       end = std::fill_n(end, 2, '"');
@@ -201,7 +215,23 @@ Result<Block> format_rows(const ResultSpool& spool,
 
 }  // namespace
 
-Status write_csv_file(const ResultSpool& spool, const File& file, std::int64_t max_thread_count) {
+std::string format_csv_fields(std::span<const std::string> fields) {
+  std::string text;
+  for (const std::string& field : fields) {
+    text += &field == fields.data() ? "" : ",";
+    std::string number = field;
+    std::ranges::replace(number, ',', '.');
+    if (!parse_number<double>(number)) {
+      text += escape_text(field);
+    } else {
+      text += number == field ? field : '"' + field + '"';
+    }
+  }
+  return text;
+}
+
+Status write_csv_file(const ResultSpool& spool, const File& file, std::int64_t max_thread_count,
+                      const PointColumns* point_columns) {
   const ResultDescription& description = spool.get_description();
   std::vector<std::string> headings;
   for (const ResultCoordinate& coordinate : description.coordinates) {
@@ -214,6 +244,16 @@ Status write_csv_file(const ResultSpool& spool, const File& file, std::int64_t m
   }
   for (const ResultVariable& variable : description.variables) {
     headings.push_back(escape_text(variable.name));
+  }
+  std::span<const std::string> point_rows;
+  if (const ResultAxis& axis = description.axes[kLonAxis];
+      point_columns != nullptr && axis.name == "point" &&
+      axis.size() == std::ssize(point_columns->rows)) {
+    point_rows = point_columns->rows;
+    const std::set<std::string> own_headings(headings.begin(), headings.end());
+    for (const std::string& heading : point_columns->headings) {
+      headings.push_back(escape_text((own_headings.contains(heading) ? "track_" : "") + heading));
+    }
   }
   const std::string header = fmt::format("{}\n", fmt::join(headings, ","));
   NEARCUT_RETURN_IF_ERROR(file.write_at(0, as_byte_span(header)));
@@ -230,7 +270,7 @@ Status write_csv_file(const ResultSpool& spool, const File& file, std::int64_t m
          remaining.begin += rows_per_batch) {
       batches.push_back(
           std::async(thread_count > 1 ? std::launch::async : std::launch::deferred, format_rows,
-                     std::cref(spool), std::span(labels),
+                     std::cref(spool), std::span(labels), point_rows,
                      intersect_ranges(remaining, {0, remaining.begin + rows_per_batch})));
     }
     NEARCUT_ASSIGN_OR_RETURN(const Block text, batches.front().get());

@@ -57,15 +57,14 @@ Result<OutputFormat> get_output_format(const std::filesystem::path& path) {
                     path.string(), join_names(kExtensions));
 }
 
-Result<std::unique_ptr<ResultWriter>> open_result_writer(OutputFormat format,
-                                                         const ResultDescription& description,
-                                                         const std::filesystem::path& path,
-                                                         WriterMode mode,
-                                                         std::int64_t max_thread_count) {
+Result<std::unique_ptr<ResultWriter>> open_result_writer(
+    OutputFormat format, const ResultDescription& description, const std::filesystem::path& path,
+    WriterMode mode, std::int64_t max_thread_count, const PointColumns* point_columns) {
   if (format == OutputFormat::csv) {
     return open_spooled_writer(description, path, mode,
                                make_file_converter([=](const ResultSpool& spool, const File& file) {
-                                 return write_csv_file(spool, file, max_thread_count);
+                                 return write_csv_file(spool, file, max_thread_count,
+                                                       point_columns);
                                }));
   }
   if (format == OutputFormat::png) {

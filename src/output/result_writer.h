@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "output/point_columns.h"
 #include "result/buffer_view.h"
 #include "result/description.h"
 
@@ -48,9 +49,11 @@ enum class WriterMode : std::uint8_t {
 /// Opens a writer of `path`, which is a directory for Zarr. The writer may leave scratch files next
 /// to it, so `path` belongs in a temporary directory. Returns ErrorCode::invalid_argument if
 /// `format` cannot represent the result. finish() uses up to `max_thread_count` threads.
+/// `point_columns` must outlive the writer.
 [[nodiscard]] Result<std::unique_ptr<ResultWriter>> open_result_writer(
     OutputFormat format, const ResultDescription& description, const std::filesystem::path& path,
-    WriterMode mode, std::int64_t max_thread_count = 1);
+    WriterMode mode, std::int64_t max_thread_count = 1,
+    const PointColumns* point_columns = nullptr);
 
 /// The same for a compressed output. Requires `format` to be NetCDF or Zarr.
 [[nodiscard]] Result<std::unique_ptr<ResultWriter>> open_compressing_writer(

@@ -82,6 +82,14 @@ CASES = {
     "points": [make_filter("points", **POSITIONS)],
     "points_of_means": [MONTHLY_MEAN, make_filter("points", **POSITIONS)],
     "track": [MASK, make_filter("track", time=TIMES, **POSITIONS)],
+    "linear_track": [
+        make_filter("regrid", resolution=12),
+        make_filter("track", time=TIMES, method="linear", level=10, **POSITIONS),
+    ],
+    "point_windows": [
+        MASK,
+        make_filter("points", window=3, statistics=["median", "count"], **POSITIONS),
+    ],
     "difference": [make_filter("difference", other="other:sst")],
     "correlation": [make_filter("correlation", other="other:wind")],
     "regression": [make_filter("regression", other="other:wind")],
@@ -119,7 +127,7 @@ CASES = {
 SEGMENT_SHAPES = {"whole": "100,20,90", "tiled": "8,7,32", "thin": "3,20,13"}
 INPUT_MAGNITUDE = 310
 # CDO's data model has neither tracks nor levels along with a dimension of months or seasons.
-CASES_BEYOND_CDO = {"track", "calendar_days", "seasons", "monthly_cycle", "lags"}
+CASES_BEYOND_CDO = {"linear_track", "track", "calendar_days", "seasons", "monthly_cycle", "lags"}
 CASES_OF_COLUMNS = {"reduce_levels", "levels_of_means", "find_level"}
 # CF recommends, but does not require, that `point` and `bin` precede time and level.
 ORDER_ADVICE = "not in the recommended order"

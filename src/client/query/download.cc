@@ -6,6 +6,7 @@
 #include "base/processors.h"
 #include "client/query/background_writer.h"
 #include "client/query/destination.h"
+#include "client/query/position_batches.h"
 #include "client/query/query_stream.h"
 #include "output/file_conventions.h"
 
@@ -48,11 +49,15 @@ class Download final : private ResultConsumer {
     if (!destination_.partial_output.has_request()) {
       NEARCUT_RETURN_IF_ERROR(begin_request());
     }
+    const auto batches = PositionBatches::divide_query(request_.query_text);
     NEARCUT_ASSIGN_OR_RETURN(
         Json statistics,
-        stream_query(connection, request_, *this, options_.is_interrupted, is_resumption_));
-    if (request_.is_output_compressed || (destination_.format != OutputFormat::netcdf &&
-                                          destination_.format != OutputFormat::zarr)) {
+        batches
+            ? batches->stream_result(connection, request_, *this, options_.is_interrupted)
+            : stream_query(connection, request_, *this, options_.is_interrupted, is_resumption_));
+    if (request_.cursor &&
+        (request_.is_output_compressed || (destination_.format != OutputFormat::netcdf &&
+                                           destination_.format != OutputFormat::zarr))) {
       // The conversion of the spool may fail or be killed.
       start_checkpoint();
     }
@@ -79,9 +84,12 @@ class Download final : private ResultConsumer {
       NEARCUT_RETURN_IF_ERROR(begin_request());
     }
     const auto open_writer = [&](const ResultDescription& written) {
-      return (request_.is_output_compressed ? open_compressing_writer : open_result_writer)(
-          destination_.format, written, destination_.partial_output.get_staged_path(), mode_,
-          count_usable_processors());
+      const fs::path path = destination_.partial_output.get_staged_path();
+      const std::int64_t thread_count = count_usable_processors();
+      return request_.is_output_compressed
+                 ? open_compressing_writer(destination_.format, written, path, mode_, thread_count)
+                 : open_result_writer(destination_.format, written, path, mode_, thread_count,
+                                      request_.point_columns.get());
     };
     auto writer = request_.missing_value
                       ? open_filling_writer(description, *request_.missing_value, open_writer)
@@ -120,7 +128,7 @@ class Download final : private ResultConsumer {
   void finish_frame() {
     progress_.received_bytes = request_.cursor ? request_.cursor->result_bytes : 0;
     options_.report_progress(progress_);
-    if (writer_ && progress_.received_bytes < progress_.result_bytes &&
+    if (writer_ && request_.cursor && progress_.received_bytes < progress_.result_bytes &&
         writer_->is_checkpoint_due()) {
       start_checkpoint();
     }
@@ -136,7 +144,8 @@ class Download final : private ResultConsumer {
     if (is_resumption_ || options_.is_interrupted()) {
       return true;
     }
-    return writer_ && code != ErrorCode::invalid_argument && code != ErrorCode::filter_failed &&
+    return writer_ && request_.cursor && code != ErrorCode::invalid_argument &&
+           code != ErrorCode::filter_failed &&
            (request_.cursor->result_bytes > 0 || code == ErrorCode::unavailable ||
             code == ErrorCode::unreadable_segments);
   }
@@ -184,7 +193,8 @@ Result<Json> download_query(const Connection& connection, std::string query_text
                             const DownloadOptions& options) {
   OutputRequest request{{std::move(query_text), generate_job_id()},
                         options.is_output_compressed,
-                        options.missing_value};
+                        options.missing_value,
+                        options.point_columns};
   // The work of an equal query is not outdated, even if its process keeps this one from starting.
   if (const fs::path path = resolve_output_path(options.output_path);
       has_stored_query(path, request)) {

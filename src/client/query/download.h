@@ -8,6 +8,7 @@
 
 #include "base/json.h"
 #include "client/connection.h"
+#include "output/point_columns.h"
 #include "result/messages.h"
 
 namespace nearcut {
@@ -28,6 +29,8 @@ struct DownloadOptions {
   bool is_output_compressed = false;
   /// Replaces NaN in NetCDF and Zarr, likewise.
   std::optional<std::int64_t> missing_value;
+  /// For CSV, likewise. May be null.
+  std::shared_ptr<const PointColumns> point_columns;
   /// As in QueryRequest.
   std::int64_t connection_count = kAutomaticConnectionCount;
   /// Is called for every frame, by one thread at a time.

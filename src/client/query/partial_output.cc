@@ -24,11 +24,16 @@ constexpr const char* kExchangedName = "exchanged";
 constexpr const char* kReplacedName = "replaced";
 constexpr const char* kCompressionKey = "is_output_compressed";
 constexpr const char* kMissingValueKey = "missing_value";
+constexpr const char* kPointColumnsKey = "point_columns";
 
 std::string format_output_request(const OutputRequest& request) {
   std::string text = format_query_request({request.query_text, request.job_id, request.cursor});
   if (request.missing_value) {
     text.insert(1, fmt::format(R"("{}":{},)", kMissingValueKey, *request.missing_value));
+  }
+  if (const auto& columns = request.point_columns) {
+    const Json member = {{"headings", columns->headings}, {"rows", columns->rows}};
+    text.insert(1, fmt::format(R"("{}":{},)", kPointColumnsKey, format_json(member)));
   }
   return request.is_output_compressed
              ? text.insert(1, fmt::format(R"("{}":true,)", kCompressionKey))
@@ -43,8 +48,17 @@ Result<OutputRequest> parse_output_request(std::string_view text) {
     missing_value = document[kMissingValueKey].get<std::int64_t>();
     document.erase(kMissingValueKey);
   }
+  std::shared_ptr<const PointColumns> point_columns;
+  if (document.contains(kPointColumnsKey)) {
+    JsonObjectReader reader(document[kPointColumnsKey], kPointColumnsKey);
+    point_columns =
+        std::make_shared<PointColumns>(reader.get_required<std::vector<std::string>>("headings"),
+                                       reader.get_required<std::vector<std::string>>("rows"));
+    NEARCUT_RETURN_IF_ERROR(reader.check_members());
+    document.erase(kPointColumnsKey);
+  }
   NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, convert_query_request(document));
-  return OutputRequest{std::move(request), is_compressed, missing_value};
+  return OutputRequest{std::move(request), is_compressed, missing_value, std::move(point_columns)};
 }
 
 bool is_present(const std::filesystem::path& path) { return ::access(path.c_str(), F_OK) == 0; }
@@ -74,8 +88,15 @@ std::filesystem::path get_partial_directory(const std::filesystem::path& output_
 bool has_stored_query(const std::filesystem::path& output_path, const OutputRequest& request) {
   const Result<OutputRequest> stored =
       read_file(get_partial_directory(output_path) / kRequestName).and_then(parse_output_request);
+  if (!stored) {
+    return false;
+  }
+  const auto get_columns = [](const OutputRequest& other) {
+    return other.point_columns ? *other.point_columns : PointColumns();
+  };
   const Result<Json> query = parse_json(request.query_text, "the query");
-  return stored && query && stored->is_output_compressed == request.is_output_compressed &&
+  return query && get_columns(*stored) == get_columns(request) &&
+         stored->is_output_compressed == request.is_output_compressed &&
          stored->missing_value == request.missing_value &&
          parse_json(stored->query_text, "the query").value_or(Json()) == *query;
 }

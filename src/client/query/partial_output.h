@@ -1,9 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 
 #include "base/file.h"
+#include "output/point_columns.h"
 #include "result/messages.h"
 
 namespace nearcut {
@@ -12,6 +14,8 @@ namespace nearcut {
 struct OutputRequest : QueryRequest {
   bool is_output_compressed = false;
   std::optional<std::int64_t> missing_value;
+  /// Null unless the output has such columns.
+  std::shared_ptr<const PointColumns> point_columns;
 };
 
 [[nodiscard]] std::filesystem::path get_partial_directory(const std::filesystem::path& output_path);

@@ -1,0 +1,23 @@
+// An elementary function of one cell, with which its Python form is compared.
+
+#include <array>
+#include <cmath>
+#include <nearcut/filter.hpp>
+
+struct Growth : nearcut::plugin::FilterDefaults {
+  static constexpr const char* kName = "registered_growth";
+  static constexpr std::array kOutputs = {nearcut_output{"growth", "growth", "1"}};
+
+  NEARCUT_VECTORIZED static void process(const nearcut::plugin::Block& block) {
+    for (std::int64_t row = 0; row < block.row_count; ++row) {
+      const double* input = block.get_input_row(0, row);
+      double* output = block.get_output_row(0, row);
+      for (std::int64_t x = 0; x < block.column_count; ++x) {
+        const double sst = input[x];
+        output[x] = std::exp(0.0633 * (sst - 273.15));
+      }
+    }
+  }
+};
+
+NEARCUT_EXPORT_FILTER(Growth)
