@@ -96,6 +96,23 @@ def make_bathymetry():
     return xr.Dataset({"elevation": (("lat", "lon"), elevation, {"units": "m"})}, axes)
 
 
+def make_ocean_model():
+    edges = np.array([0, 20, 60, 200, 500, 900, 2000.0])
+    shape = (14, len(edges) - 1, LAT.size, LON.size)
+    temperatures = 25 - np.random.default_rng(3).exponential(0.3, shape).cumsum(1)
+    axes = {
+        "time": pd.date_range("2020-01-01", periods=shape[0], freq="MS"),
+        "depth": ("depth", (edges[1:] + edges[:-1]) / 2, {"units": "m", "bounds": "edges"}),
+        "lat": ("lat", LAT, {"units": "degrees_north"}),
+        "lon": ("lon", LON, {"units": "degrees_east"}),
+    }
+    variables = {
+        "temp": (tuple(axes), temperatures, {"units": "degC"}),
+        "edges": (("depth", "side"), np.c_[edges[:-1], edges[1:]]),
+    }
+    return xr.Dataset(variables, axes)
+
+
 def list_recipe_queries(heading):
     return [
         json.loads(block.text)
@@ -113,6 +130,10 @@ def example_cluster(source_paths):
         cluster.run("ingest", "bathymetry", cluster.directory / "bathymetry.nc")
         normal = list_recipe_queries("Anomalies from a saved climatology")[0]
         cluster.run("query", write_query(cluster, normal), "--save-as", "sst_normal")
+        make_ocean_model().to_netcdf(cluster.directory / "ocean_model.nc")
+        cluster.run("ingest", "ocean_model", cluster.directory / "ocean_model.nc")
+        thresholds = list_recipe_queries("Heatwave area from saved thresholds")[0]
+        cluster.run("query", write_query(cluster, thresholds), "--save-as", "sst_thresholds")
         yield cluster
 
 
@@ -195,6 +216,65 @@ def test_recipe_regresses_on_an_index_at_lags(example_cluster, source, source_pa
         later = sea_level[lag:].reshape(index.size - lag, -1)
         slopes = np.polyfit(index.values[: index.size - lag], later, 1)[0]
         np.testing.assert_allclose(result.sel(lag=lag).values.ravel(), slopes, 1e-6)
+
+
+def test_recipe_integrates_heat_to_700_metres(example_cluster):
+    thicknesses = xr.DataArray([20, 40, 140, 300, 200, 0], dims="depth")
+
+    result = run_recipe(example_cluster, "Heat content").heat_integral
+
+    np.testing.assert_allclose(result, 1026 * 3992 * xr.dot(make_ocean_model().temp, thicknesses))
+    assert result.units == "(J m-3) m"
+
+
+def test_recipe_finds_the_mixed_layer(example_cluster):
+    temp = make_ocean_model().temp
+
+    result = run_recipe(example_cluster, "Mixed layer depth").temp_level_mean
+
+    depths = xr.apply_ufunc(
+        lambda column: np.interp(0.2, column[0] - column, temp.depth, right=np.nan),
+        temp,
+        input_core_dims=[["depth"]],
+        vectorize=True,
+    )
+    np.testing.assert_allclose(result, depths.groupby("time.month").mean())
+
+
+def test_recipe_computes_eddy_kinetic_energy(example_cluster, source_paths):
+    sla = xr.load_dataset(source_paths["sea_level"]).sla.sel(time="2020").astype(float)
+    lat = np.radians(sla.lat.where(abs(sla.lat) > 5))
+    factor = 9.81 / (2 * 7.2921e-5 * np.sin(lat)) / np.radians(6371e3)
+    u, v = -sla.differentiate("lat") * factor, sla.differentiate("lon") * factor / np.cos(lat)
+
+    result = run_recipe(example_cluster, "Eddy kinetic energy").eke_mean
+
+    np.testing.assert_allclose(result, ((u**2 + v**2) / 2).mean("time"), 1e-6)
+    assert result.count() == 2 * LON.size
+
+
+def test_recipe_adds_degree_heating_weeks(example_cluster, source):
+    sst = source.sst.astype(float)
+    warmest = sst.sel(time=slice("1991", "2020")).groupby("time.month").mean().max("month")
+    result = run_recipe(example_cluster, "Degree heating weeks").dhw_max
+
+    hotspots = sst.sel(time=slice("2021", "2024")) - warmest
+    sums = (hotspots.where(hotspots >= 1, 0) / 7).rolling(time=84).sum()
+    np.testing.assert_allclose(result, sums.resample(time="YS").max(), 1e-4)
+
+
+def test_recipe_applies_saved_thresholds(example_cluster):
+    query = list_recipe_queries("Heatwave area from saved thresholds")[-1]
+    detection = query["filters"][0] | {"threshold": None, "baseline": ["1991", "2020"]}
+
+    result = example_cluster.query(query).sst_heatwave_sum
+
+    direct = example_cluster.query(
+        query | {"inputs": None, "filters": [detection, query["filters"][1]]}
+    )
+    # Only the direct query sees a run that began in the year before.
+    xr.testing.assert_equal(result[5:], direct.sst_heatwave_sum[5:])
+    assert result.max() > 0
 
 
 def test_nodes_export_the_metrics_of_every_alert(shell, example_cluster):
