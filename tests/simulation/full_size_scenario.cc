@@ -35,6 +35,8 @@ ClusterShape make_cluster(const UnevenLoad& load) {
                                    .combine_pool_bytes = 480 * kMebibyte,
                                    .checkpoint_pool_bytes = 240 * kMebibyte,
                                    .result_pool_bytes = 260 * kMebibyte}};
+  // A simulated partial takes at least 32 KiB, which is 16 times the size of these jobs' partials.
+  cluster.options.combine_pool_bytes *= 16;
   cluster.options.tick_interval *= load.timer_factor;
   cluster.options.tuning.heartbeat_timeout *= load.timer_factor;
   return cluster;

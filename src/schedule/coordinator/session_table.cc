@@ -17,6 +17,13 @@ wire::Commands::Ending encode_stop_mode(StopMode mode) {
   return wire::Commands::DISCARD_PARTIALS;
 }
 
+/// Nodes that rank a job by different values of its progress serve different jobs first.
+bool has_outdated_progress(const Session& session, double completed_fraction) {
+  constexpr double kMinRemainingRatio = 0.85;
+  return session.queued_count > 0 &&
+         1 - completed_fraction < kMinRemainingRatio * (1 - session.sent_completed_fraction);
+}
+
 }  // namespace
 
 Session& SessionTable::get_session(const std::string& node_id) {
@@ -118,7 +125,8 @@ void SessionTable::handle_tick() {
         open_session(session);
       }
     } else if (context_.now - session.send_time >
-               context_.options.tuning.session_keep_alive_interval) {
+                   context_.options.tuning.session_keep_alive_interval ||
+               has_outdated_progress(session, completed_fraction_)) {
       request_flush(session);
     } else if (session.commands.count_tick()) {
       unflushed_sessions_.push_back(&session);
@@ -153,6 +161,7 @@ void SessionTable::send_commands(Session& session) {
   envelope.mutable_commands()->set_session_id(session.session_id);
   envelope.mutable_commands()->set_completed_fraction(static_cast<float>(completed_fraction_));
   session.send_time = context_.now;
+  session.sent_completed_fraction = completed_fraction_;
   session.unsent_task_count = 0;
   context_.send_envelope(session.node_id, std::move(envelope));
 }

@@ -27,6 +27,7 @@ struct Session {
   int link_failure_count = 0;
   MessageBatch<wire::Commands> commands;
   Time send_time{};
+  double sent_completed_fraction = 0;
   /// The tasks that `commands` starts.
   std::size_t unsent_task_count = 0;
 

@@ -186,30 +186,28 @@ WorkerExecution* ScanQueue::select_scan() {
   }
   WorkerExecution* ready = nullptr;
   WorkerExecution* deferred = nullptr;
-  for (Tile* tile : sort_tiles()) {
-    for (auto& [time_index, scan] : tile->scans_by_time) {
-      if (requires_load && !scan.is_loaded) {
-        continue;
-      }
-      const bool may_offer = offered_count < kOfferedScansPerSlot * slot_count;
-      if (!may_offer && (ready != nullptr || !tile->is_offered())) {
-        break;
-      }
-      const auto member = std::ranges::find_if(scan.members, may_start_scan);
-      if (member == scan.members.end()) {
-        continue;
-      }
-      tile->first_offer_time = std::min(tile->first_offer_time, context_.now);
-      if (!scan.is_offered) {
-        offer_scan(scan, jobs_);
-      }
-      const Readiness readiness = check_readiness(scan);
-      offered_count += readiness != Readiness::awaits_member ? 1 : 0;
-      if (ready == nullptr && readiness == Readiness::ready) {
-        ready = *member;
-      } else if (ready == nullptr && deferred == nullptr && readiness == Readiness::awaits_member) {
-        deferred = *member;
-      }
+  for (const auto& [tile, scan] : sort_scans()) {
+    const bool may_offer = offered_count < kOfferedScansPerSlot * slot_count;
+    if (!may_offer && ready != nullptr) {
+      break;
+    }
+    if ((requires_load && !scan->is_loaded) || (!may_offer && !tile->is_offered())) {
+      continue;
+    }
+    const auto member = std::ranges::find_if(scan->members, may_start_scan);
+    if (member == scan->members.end()) {
+      continue;
+    }
+    tile->first_offer_time = std::min(tile->first_offer_time, context_.now);
+    if (!scan->is_offered) {
+      offer_scan(*scan, jobs_);
+    }
+    const Readiness readiness = check_readiness(*scan);
+    offered_count += readiness != Readiness::awaits_member ? 1 : 0;
+    if (ready == nullptr && readiness == Readiness::ready) {
+      ready = *member;
+    } else if (ready == nullptr && deferred == nullptr && readiness == Readiness::awaits_member) {
+      deferred = *member;
     }
   }
   if (ready != nullptr && deferred != nullptr &&
@@ -297,8 +295,10 @@ void ScanQueue::handle_tick() {
   }
   LeadingJob leader;
   for (const auto& [tile_key, tile] : tiles_) {
-    if (!std::ranges::all_of(std::views::values(tile.scans_by_time), &Scan::is_prefetched)) {
-      leader = std::max(leader, find_leading_job(tile));
+    for (const auto& [time_index, scan] : tile.scans_by_time) {
+      if (!scan.is_prefetched) {
+        leader = std::max(leader, find_leading_job(tile, scan));
+      }
     }
   }
   leading_job_bytes_ = leader.remaining_bytes;
@@ -336,19 +336,48 @@ ScanQueue::Scan* ScanQueue::find_scan(const ScanKey& key) {
 
 bool ScanQueue::are_tiles_scattered() const { return !jobs_.empty() && jobs_.front()->is_batched; }
 
-ScanQueue::LeadingJob ScanQueue::find_leading_job(const Tile& tile) const {
-  // A job that has joined some of a tile's scans holds combiner memory until the others have run.
-  const bool must_finish_tile = std::ranges::any_of(tile.jobs, &WorkerJob::has_large_partials);
+ScanQueue::LeadingJob ScanQueue::find_leading_job(const Tile& tile, const Scan& scan) const {
   LeadingJob leader;
-  for (const WorkerJob* job : tile.jobs) {
-    const ChainProfile& profile = job->get_profile();
-    const auto scan = tile.scans_by_time.lower_bound(profile.scan_box.first[0]);
-    if (must_finish_tile ||
-        (scan != tile.scans_by_time.end() && scan->first <= profile.scan_box.last[0])) {
-      leader = std::max(leader, {compute_score(*job, context_.now), job->get_remaining_bytes()});
+  const auto add_job = [&](const WorkerJob* job) {
+    leader = std::max(leader, {compute_score(*job, context_.now), job->get_remaining_bytes()});
+  };
+  // A job that has joined some of a tile's scans holds combiner memory until the others have run.
+  if (std::ranges::any_of(tile.jobs, &WorkerJob::has_large_partials)) {
+    std::ranges::for_each(tile.jobs, add_job);
+  } else if (scan.is_offered) {
+    std::ranges::for_each(scan.open_offers, add_job, &Offer::job);
+    for (const WorkerExecution* member : scan.members) {
+      add_job(&member->get_job());
+    }
+  } else {
+    for (const WorkerJob* job : tile.jobs) {
+      if (job->get_profile().scan_box.contains_index(/*axis=*/0, scan.key.indices[0])) {
+        add_job(job);
+      }
     }
   }
   return leader;
+}
+
+std::vector<std::pair<ScanQueue::Tile*, ScanQueue::Scan*>> ScanQueue::sort_scans() {
+  std::vector<std::pair<Tile*, Scan*>> scans;
+  if (!are_tiles_scattered()) {
+    for (Tile* tile : sort_tiles()) {
+      for (auto& [time_index, scan] : tile->scans_by_time) {
+        scans.emplace_back(tile, &scan);
+      }
+    }
+    return scans;
+  }
+  for (auto& [tile_key, tile] : tiles_) {
+    for (auto& [time_index, scan] : tile.scans_by_time) {
+      scan.score = find_leading_job(tile, scan).score;
+      scans.emplace_back(&tile, &scan);
+    }
+  }
+  std::ranges::stable_sort(scans, std::greater(),
+                           [](const auto& entry) { return entry.second->score; });
+  return scans;
 }
 
 std::vector<ScanQueue::Tile*> ScanQueue::sort_tiles() {
@@ -356,10 +385,6 @@ std::vector<ScanQueue::Tile*> ScanQueue::sort_tiles() {
   entries.reserve(tiles_.size());
   double max_offered_score = 0;
   for (auto& [tile_key, tile] : tiles_) {
-    if (are_tiles_scattered()) {
-      entries.emplace_back(std::pair(Time(), -find_leading_job(tile).score), &tile);
-      continue;
-    }
     double score = 0;
     for (const WorkerJob* job : tile.jobs) {
       score +=
@@ -375,8 +400,7 @@ std::vector<ScanQueue::Tile*> ScanQueue::sort_tiles() {
   }
   std::ranges::stable_sort(entries, {}, [](const auto& entry) { return entry.first; });
   // Before the CPUs' backlog stops the disks, the tile that needs the least CPU time goes first.
-  if (!are_tiles_scattered() &&
-      100 * prefetched_bytes_ > kHighBacklogPercent * context_.options.work_pool_bytes) {
+  if (100 * prefetched_bytes_ > kHighBacklogPercent * context_.options.work_pool_bytes) {
     const auto cheapest = std::ranges::min_element(
         entries, {}, [](const auto& entry) { return entry.second->jobs.size(); });
     std::rotate(entries.begin(), cheapest, cheapest + 1);
@@ -421,21 +445,19 @@ ScanQueue::Scan* ScanQueue::select_prefetch() {
   };
   std::size_t offered_count = 0;
   Scan* selected = nullptr;
-  for (Tile* tile : sort_tiles()) {
-    for (auto& [time_index, scan] : tile->scans_by_time) {
-      if (scan.is_prefetched || std::ranges::all_of(scan.members, is_ineligible)) {
-        continue;
-      }
-      tile->first_offer_time = std::min(tile->first_offer_time, context_.now);
-      if (!scan.is_offered) {
-        offer_scan(scan, jobs_);
-      }
-      if (selected == nullptr && check_readiness(scan) != Readiness::awaits_answer) {
-        selected = &scan;
-      }
-      if (++offered_count == kOfferedScansPerSlot * options.work_slot_count) {
-        return selected;
-      }
+  for (const auto& [tile, scan] : sort_scans()) {
+    if (scan->is_prefetched || std::ranges::all_of(scan->members, is_ineligible)) {
+      continue;
+    }
+    tile->first_offer_time = std::min(tile->first_offer_time, context_.now);
+    if (!scan->is_offered) {
+      offer_scan(*scan, jobs_);
+    }
+    if (selected == nullptr && check_readiness(*scan) != Readiness::awaits_answer) {
+      selected = scan;
+    }
+    if (++offered_count == kOfferedScansPerSlot * options.work_slot_count) {
+      break;
     }
   }
   return selected;

@@ -16,7 +16,7 @@ namespace nearcut::schedule {
 /// Their coordinators then open the result segments that need it, which takes combiner memory until
 /// all their tasks have run. The queue therefore finishes a tile before it offers the next, and
 /// ranks tiles only by what all nodes know: the boxes, sizes and ages of the jobs. On a large
-/// cluster, a node has no rest of a tile to finish, and first serves the job that lacks the least.
+/// cluster, a node has little of a tile to finish, and first serves the job that lacks the least.
 class ScanQueue {
  public:
   explicit ScanQueue(const SchedulerContext& context) : context_(context) {}
@@ -45,7 +45,7 @@ class ScanQueue {
   [[nodiscard]] const std::vector<WorkerExecution*>& get_members(
       const WorkerExecution& execution) const;
 
-  /// Returns true on a cluster so large that a node has about one scan of each tile.
+  /// Returns true on a cluster so large that a node has few scans of each tile.
   [[nodiscard]] bool are_tiles_scattered() const;
 
   void handle_tick();
@@ -70,6 +70,8 @@ class ScanQueue {
     std::vector<Offer> open_offers;
     /// The highest StartExecution::placement_rank so far.
     std::uint32_t placement_rank = 0;
+    /// That of its LeadingJob at the last sort_scans().
+    double score = 0;
 
     /// Returns false if `job` had no open offer.
     bool close_offer(const WorkerJob& job);
@@ -85,7 +87,7 @@ class ScanQueue {
     [[nodiscard]] bool is_offered() const { return first_offer_time != Time::max(); }
   };
 
-  /// The job that determines the rank of a tile. The others share its reads.
+  /// The job that determines the rank of a scan. The others share its reads.
   struct LeadingJob {
     double score = 0;
     double remaining_bytes = std::numeric_limits<double>::infinity();
@@ -110,10 +112,12 @@ class ScanQueue {
   void add_job(WorkerJob& job);
   [[nodiscard]] Tile& find_or_add_tile(const ScanKey& tile_key);
   [[nodiscard]] Scan* find_scan(const ScanKey& key);
-  [[nodiscard]] LeadingJob find_leading_job(const Tile& tile) const;
+  [[nodiscard]] LeadingJob find_leading_job(const Tile& tile, const Scan& scan) const;
+  /// Sorts the scans of scattered tiles by their LeadingJob (journal/design/job-order.md), and all
+  /// others by their tile and time.
+  [[nodiscard]] std::vector<std::pair<Tile*, Scan*>> sort_scans();
   /// Returns the offered tiles, oldest first, and then the others by descending score. A tile
-  /// whose score far exceeds those of the offered ones becomes the oldest. Scattered tiles are
-  /// sorted by their LeadingJob alone (journal/design/job-order.md).
+  /// whose score far exceeds those of the offered ones becomes the oldest.
   [[nodiscard]] std::vector<Tile*> sort_tiles();
   [[nodiscard]] bool has_eligible_loaded_scan() const;
   [[nodiscard]] bool has_enough_prefetches() const;
