@@ -22,6 +22,9 @@ namespace {
 
 /// Work above these sizes is divided if that costs little repeated decompression.
 constexpr double kTargetWorkBytes = 10 * kMebibyte;
+/// Replaces it in a time reduction of few tasks, which then fits nodes of 64 MiB.
+constexpr double kShortQueryTargetWorkBytes = 6 * kMebibyte;
+constexpr double kMaxShortQueryTaskCount = 64;
 constexpr double kTargetPeriodPartialBytes = 512 * kKibibyte;
 /// A partial of several periods may exceed that target if the task's input is this much larger.
 constexpr double kMinInputBytesPerPartialByte = 64;
@@ -451,9 +454,13 @@ bool has_large_period_partials(const QueryPlan& plan, const WorkSize& size) {
 }
 
 bool exceeds_memory_target(const QueryPlan& plan, const WorkSize& size) {
+  const auto merges_in_time = [](const Stage& stage) { return stage.plan->get_merge_axes().time; };
+  const double target_bytes =
+      std::ranges::any_of(plan.stages, merges_in_time) && size.task_count < kMaxShortQueryTaskCount
+          ? kShortQueryTargetWorkBytes
+          : kTargetWorkBytes;
   return size.get_fraction_of_limit() > 1 ||
-         size.memory_bytes >
-             kTargetWorkBytes + static_cast<double>(get_external_memory_bytes(plan)) ||
+         size.memory_bytes > target_bytes + static_cast<double>(get_external_memory_bytes(plan)) ||
          has_large_period_partials(plan, size);
 }
 

@@ -19,8 +19,8 @@ TIME_MEAN = {
 def test_single_task_runs_without_a_combiner_that_does_not_fit(samples_directory):
     regrid = {"name": "regrid", "grid": "chl", "method": "bilinear"}
     correlation = {"name": "correlation", "variable": "chlor_a", "other": "chlor_a"}
-    box = {"lat": [-47, 68.2], "lon": [88.96, 125.75]}
-    with start_cluster(memory="256MiB", arguments=["--threads", 2]) as cluster:
+    box = {"lat": [-80, 80], "lon": [88.96, 125.75]}
+    with start_cluster(memory="288MiB", arguments=["--threads", 2]) as cluster:
         cluster.run("ingest", "chl", samples_directory / "seawifs_l3m_chlorophyll.nc")
         gateway = list_gateway_clients(cluster)[0]
         query = {"dataset": "chl", "box": box, "filters": [correlation, regrid, regrid]}
