@@ -41,6 +41,9 @@ class FieldCache final : public StageCache {
             regions.size() > kMaxRegionCountOfShortEntries ? kMinRecordedStepCount : 1) {
     NormalForm chain = begin_entry_form("field");
     identity.write_chain(regions.front().level_index, chain);
+    // A lookup examines every entry of a group, and a node may have thousands of tiles.
+    const SegmentPosition segment = identity.get_plan().describe_task(task).primary_segment;
+    chain.add_values("tile", segment.lat, segment.lon);
     info_ = describe_entry(identity.get_plan(), task, chain, /*chunk_bytes=*/0);
     for (const Region& region : regions) {
       add_steps(chain, region.time);
