@@ -15,8 +15,6 @@ constexpr std::size_t kMaxEntryBytes = 64 * kMebibyte;
 constexpr std::chrono::seconds kWriteDelay{2};
 constexpr std::size_t kMaxUnwrittenBytes = 32 * kMebibyte;
 constexpr std::size_t kUnwrittenShareDivisor = 8;
-/// The history of misses takes 8 bytes for this many of the pinned memory.
-constexpr std::size_t kPinnedBytesPerMiss = 2 * kKibibyte;
 
 std::shared_ptr<const Block> attach_reservation(std::shared_ptr<const Block> bytes,
                                                 Reservation reservation) {
@@ -48,10 +46,7 @@ std::unique_ptr<PartialStore> create_memory_partial_store(std::size_t limit_byte
 
 LocalPartialStore::LocalPartialStore(CachePool& pool, MemoryBudget& pinned_memory,
                                      std::span<const std::unique_ptr<Disk>> disks)
-    : pool_(pool),
-      pinned_memory_(pinned_memory),
-      memory_(pool),
-      misses_(std::max<std::size_t>(pinned_memory.get_limit_bytes() / kPinnedBytesPerMiss, 1)) {
+    : pool_(pool), pinned_memory_(pinned_memory), memory_(pool) {
   for (const std::unique_ptr<Disk>& disk : disks) {
     disks_.emplace_back(*disk);
   }
@@ -124,17 +119,6 @@ bool LocalPartialStore::would_admit_entry(const EntryInfo& info, std::size_t byt
          get_block_capacity(byte_count) <= pinned_memory_.get_limit_bytes() &&
          (info.is_checkpoint ||
           info.get_saved_bytes() >= kMinSavedRatio * static_cast<double>(byte_count));
-}
-
-std::optional<std::uint32_t> LocalPartialStore::record_miss(std::uint64_t marker,
-                                                            std::uint32_t tag) {
-  constexpr int kTagBitCount = 32;
-  std::atomic<std::uint64_t>& miss = misses_[static_cast<std::uint32_t>(marker) % misses_.size()];
-  if (const std::uint64_t value = miss; value >> kTagBitCount == marker >> kTagBitCount) {
-    return static_cast<std::uint32_t>(value);
-  }
-  miss = marker >> kTagBitCount << kTagBitCount | tag;
-  return std::nullopt;
 }
 
 void LocalPartialStore::write_entry(const PartialKey& key, Block bytes, EntryInfo info) {

@@ -36,8 +36,6 @@ class LocalPartialStore : public PartialStore {
   [[nodiscard]] std::optional<Reservation> try_reserve_memory(std::size_t byte_count) override;
   [[nodiscard]] bool would_admit_entry(const EntryInfo& info,
                                        std::size_t byte_count) const override;
-  [[nodiscard]] std::optional<std::uint32_t> record_miss(std::uint64_t marker,
-                                                         std::uint32_t tag) override;
   void write_entry(const PartialKey& key, Block bytes, EntryInfo info) override;
 
   [[nodiscard]] std::optional<std::size_t> find_entry_bytes(const PartialKey& key);
@@ -78,8 +76,6 @@ class LocalPartialStore : public PartialStore {
   std::deque<PartialPacks> disks_;
   std::atomic<std::uint64_t> hit_count_ = 0;
   std::atomic<std::uint64_t> refusal_count_ = 0;
-  /// The upper half of a marker, and its tag. The lower half selects the element.
-  std::vector<std::atomic<std::uint64_t>> misses_;
   mutable std::mutex mutex_;
   /// The datasets of which the memory may hold entries.
   std::set<std::string> dataset_uuids_;

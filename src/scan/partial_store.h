@@ -43,10 +43,6 @@ class PartialStore {
   [[nodiscard]] virtual bool would_admit_entry(const EntryInfo& info,
                                                std::size_t byte_count) const = 0;
 
-  /// Returns the `tag` of the first recent call with this `marker`, which is a hash, or nothing.
-  [[nodiscard]] virtual std::optional<std::uint32_t> record_miss(std::uint64_t marker,
-                                                                 std::uint32_t tag) = 0;
-
   /// Takes over `bytes` and their memory, or drops them. Never blocks.
   virtual void write_entry(const PartialKey& key, Block bytes, EntryInfo info) = 0;
 };

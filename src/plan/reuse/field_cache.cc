@@ -10,10 +10,8 @@ namespace nearcut {
 namespace {
 
 /// The uncompressed chunks of an entry are at least this much larger than it. For one 16-bit
-/// variable and its flags, that is a regrid by a factor of 4.6.
-constexpr std::uint64_t kMinSizeRatio = 8;
-/// An entry with a lower ratio is kept only when it is computed for the second time.
-constexpr std::uint64_t kMinFirstMissSizeRatio = 16;
+/// variable and its flags, that is a regrid by a factor of 6.5.
+constexpr std::uint64_t kMinSizeRatio = 16;
 /// Computing the cells that entries lack must read at most this share of the chunks.
 constexpr double kMaxPartialReadShare = 0.75;
 /// Bounds the share of the store's memory that one long task holds.
@@ -282,9 +280,7 @@ class FieldCacheFilter final : public Filter {
     const std::size_t max_bytes = cache_.get_entry_bytes(recorded_region_);
     // Clouds and land leave about half of the cells valid.
     is_admitted_ = recorded_region_.time.size() >= cache_.min_recorded_step_count &&
-                   cache_.store->would_admit_entry(info_, max_bytes / 2) &&
-                   (kMinFirstMissSizeRatio * max_bytes <= cache_.get_read_bytes(recorded_region_) ||
-                    record_repeated_miss(cache_.identity.get_plan(), key_, info_, *cache_.store));
+                   cache_.store->would_admit_entry(info_, max_bytes / 2);
     if (cache_.area.is_whole_area(input_region)) {
       reservation_ = is_admitted_ ? cache_.store->try_reserve_memory(get_block_capacity(max_bytes))
                                   : std::nullopt;

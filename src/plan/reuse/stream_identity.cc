@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/hash.h"
-#include "base/mix_bits.h"
 #include "filters/regrid/weighted_mean.h"
 #include "grid/time_segments.h"
 #include "plan/computation_id.h"
@@ -219,18 +217,6 @@ EntryInfo describe_entry(const QueryPlan& plan, TaskId task, NormalForm form,
   std::memcpy(&info.locality_id, compute_form_digest(form).data(), sizeof(info.locality_id));
   estimate_savings(chunk_bytes, info);
   return info;
-}
-
-bool record_repeated_miss(const QueryPlan& plan, const PartialKey& key, const EntryInfo& info,
-                          PartialStore& store) {
-  const std::uint64_t group_marker =
-      mix_bits(info.locality_id, compute_crc32c(std::as_bytes(std::span(key.group))));
-  const std::uint64_t key_marker =
-      mix_bits(group_marker, compute_crc32c(std::as_bytes(std::span(key.variant))));
-  const std::uint32_t tag = compute_crc32c(as_byte_span(plan.computation_id));
-  // The tasks of one query may miss different parts of a group.
-  const bool has_other_query = store.record_miss(group_marker, tag).value_or(tag) != tag;
-  return store.record_miss(key_marker, tag).has_value() || has_other_query;
 }
 
 void estimate_savings(std::uint64_t chunk_bytes, EntryInfo& info) {

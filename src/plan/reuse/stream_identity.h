@@ -6,7 +6,7 @@
 #include "base/digest.h"
 #include "filters/normal_form.h"
 #include "plan/query_plan.h"
-#include "scan/partial_store.h"
+#include "scan/partial_entry.h"
 
 namespace nearcut {
 
@@ -87,10 +87,5 @@ class StreamIdentity {
 
 /// Sets the savings of an entry that replaces reading `chunk_bytes` of uncompressed chunks.
 void estimate_savings(std::uint64_t chunk_bytes, EntryInfo& info);
-
-/// Notes that a task of `plan` computes the entry `key`. Returns true if a task has recently
-/// computed the same entry, or another query one of the same group and locality.
-[[nodiscard]] bool record_repeated_miss(const QueryPlan& plan, const PartialKey& key,
-                                        const EntryInfo& info, PartialStore& store);
 
 }  // namespace nearcut
