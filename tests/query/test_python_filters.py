@@ -176,6 +176,36 @@ def test_cell_function_may_be_undecorated_and_may_fill_missing_cells(source):
     assert_matches(result.compute_excess, expected.fillna(-1))
 
 
+@nearcut.define_filter(along="time", outputs=[f"y{index}" for index in range(7)])
+def use_runtime_functions(sst):
+    """Needs reshaping, BLAS, exceptions with run-time values, and optional results."""
+    values = sst[np.isfinite(sst)] - 290
+    if len(values) < 12:
+        raise ValueError(f"only {len(values)} values")
+    matrix, other = values[:12].reshape(3, 4), values[-8:].reshape(2, 4)
+    return (
+        (matrix @ other.T)[2, 1] + (other.T.copy() @ other)[3, 1] + (matrix.T @ matrix)[0, 3],
+        (matrix @ other[1])[2] + (values[:3] @ matrix)[3],
+        np.corrcoef(values[1:], values[:-1])[0, 1],
+        np.max(np.diff(values)),
+        values[0] if values[0] > 0 else None,
+        np.where(values[0] > 0, 1.0, 2.0),
+        math.ldexp(math.frexp(values[0])[0], 2),
+    )
+
+
+def test_functions_that_need_the_runtime_match_numpy(source):
+    def compute_expected(series):
+        return np.array(use_runtime_functions(series) if any(series > 0) else [None] * 7, float)
+
+    expected = np.apply_along_axis(compute_expected, 0, source.values.values)
+
+    result = source.select().apply(use_runtime_functions).to_xarray()
+
+    for index, values in enumerate(expected):
+        assert_matches(result[f"y{index}"], values)
+
+
 UNARY_NAMES = "sin cos tan arcsin arccos arctan sinh cosh tanh arcsinh arccosh arctanh exp exp2"
 UNARY_NAMES += " expm1 log log2 log10 log1p cbrt sqrt floor rint"
 
@@ -277,6 +307,10 @@ def use_unsupported_helper(sst):
     return 2 * use_random_numbers(sst)
 
 
+def use_undefined_name(sst):
+    return sst[0] + undefined  # noqa: F821
+
+
 def use_import(sst):
     import scipy
 
@@ -289,6 +323,7 @@ def use_import(sst):
         (use_polyfit, use_polyfit, 1, "polyfit"),
         (use_print, use_print, 1, "Python objects"),
         (use_unsupported_helper, use_random_numbers, 1, "random numbers"),
+        (use_undefined_name, use_undefined_name, 1, "undefined"),
         (use_import, use_import, 1, "IMPORT_NAME"),
     ],
 )
@@ -301,6 +336,22 @@ def test_unsupported_construct_is_refused_with_its_line(function, culprit, line_
         nearcut.define_filter(function, along="time").compile_library()
 
     assert message in str(error.value).split("\n", 2)[2]
+
+
+def test_function_reads_a_named_input_and_follows_a_track(source):
+    def subtract_normal(sst, normal):
+        return sst - normal
+
+    query = source.select().with_inputs(normal=source.select().reduce_time("mean"))
+    query = query.apply(subtract_normal, variables=["sst", "normal:sst_mean"])
+    track = {"time": ["2020-01-03", "2021-01-02"], "lat": LAT[:2], "lon": LON[[7, 90]]}
+    expected = source.values - source.values.mean("time")
+
+    assert_matches(query.to_xarray().subtract_normal, expected)
+    steps = np.searchsorted(DAYS, [2, 367])
+    assert_matches(
+        query.track(**track).to_xarray().subtract_normal, expected.values[steps, [0, 1], [7, 90]]
+    )
 
 
 def test_invalid_use_names_the_cause(source, ocean, client):

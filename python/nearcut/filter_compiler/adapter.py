@@ -6,6 +6,7 @@ from typing import Any
 import numba
 import numpy as np
 from numba import types
+from numba.extending import overload
 
 from nearcut.filter_compiler.signature import Argument, Signature
 
@@ -18,12 +19,8 @@ COORDINATE_TYPES = {
     "length": types.int64,
     **dict.fromkeys(["time", "level", "lat", "lon"], types.float64),
 }
-dispatcher_options: dict[str, Any] = {
-    "boundscheck": True,
-    "error_model": "numpy",
-    "no_cpython_wrapper": True,
-    "no_cfunc_wrapper": True,
-}
+NO_WRAPPERS: Any = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+dispatcher_options: dict[str, Any] = {"boundscheck": True, "error_model": "numpy", **NO_WRAPPERS}
 
 
 class ReturnTypeError(Exception):
@@ -64,6 +61,10 @@ def returns_series(return_type: Any, signature: Signature) -> bool:
         )
 
     def is_number(value_type: Any) -> bool:
+        if isinstance(value_type, types.Optional):
+            return is_number(value_type.type)
+        if isinstance(value_type, types.Array) and value_type.ndim == 0:
+            return is_number(value_type.dtype)
         return isinstance(types.unliteral(value_type), types.Integer | types.Float | types.Boolean)
 
     if all(map(is_number, element_types)):
@@ -74,8 +75,8 @@ def returns_series(return_type: Any, signature: Signature) -> bool:
     ):
         return True
     raise ReturnTypeError(
-        f"It returns {return_type}; expected real numbers, with np.nan for a missing one. With "
-        "'along', all outputs may instead be arrays of one dimension."
+        f"It returns {return_type}; expected real numbers, with np.nan or None for a missing one. "
+        "With 'along', all outputs may instead be arrays of one dimension."
     )
 
 
@@ -103,7 +104,7 @@ def list_evaluation_lines(signature: Signature, has_tuple: bool, keeps_axis: boo
             lines.append(f"if len({value}) != length: raise ValueError({message!r})")
             lines.append(f"for index in range(length): output_{index}[index] = {value}[index]")
         else:
-            lines.append(f"output_{index}[0] = {value}")
+            lines.append(f"output_{index}[0] = get_number({value})")
     return lines
 
 
@@ -126,6 +127,19 @@ def copy_series(pointer: Any, length: int) -> np.ndarray:
     for index in range(length):
         series[index] = pointer[index]
     return series
+
+
+def get_number(value: Any) -> Any:
+    """Exists only in compiled code."""
+
+
+@overload(get_number, jit_options=NO_WRAPPERS)
+def implement_get_number(value):  # type: ignore[no-untyped-def]  # Numba compares annotations.
+    if isinstance(value, types.Array):
+        return lambda value: value.item()
+    if isinstance(value, types.Optional):
+        return lambda value: np.nan if value is None else value + 0.0
+    return lambda value: value
 
 
 def compile_adapters(dispatcher: Any, signature: Signature) -> tuple[list[Any], bool]:
@@ -152,6 +166,7 @@ def compile_adapters(dispatcher: Any, signature: Signature) -> tuple[list[Any], 
         "__name__": "adapter",
         "np": np,
         "function": dispatcher,
+        "get_number": get_number,
         "copy_series": make_dispatcher(copy_series, boundscheck=False),
     }
     results = []

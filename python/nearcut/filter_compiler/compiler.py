@@ -1,6 +1,7 @@
 """The compiler's process. It reads a pickled function, and writes a Library or a Failure."""
 
 import contextlib
+import dis
 import pickle
 import re
 import sys
@@ -36,14 +37,15 @@ ELEMENTARY_FUNCTIONS = (
 IMPORTS = {
     **{name: name for name in EXACT_FUNCTIONS.split()},
     **{name: f"nearcut_{name}" for name in ELEMENTARY_FUNCTIONS.split()},
-    "numba_nextafter": "nextafter",
+    **{f"numba_{name}": name for name in ("frexp", "ldexp", "nextafter")},
 }
 # Patterns of other symbols, and what they stand for.
 UNSUPPORTED_FEATURES = {
     "_rnd_|random": "random numbers, since a filter must be deterministic",
     "^_?Py|gil_|pickle": "Python objects, as print() needs",
     "numba_(dict|list|set)_": "dictionaries and typed lists",
-    "numba_(xx|ez_|raw_|dot_)": "linear algebra other than np.dot() of two float64 vectors",
+    "numba_(x|ez_|raw_|product_)": "linear algebra other than products of float64 arrays",
+    "unresolved": "this recursion",
     f"^({ELEMENTARY_FUNCTIONS.replace(' ', '|')})f$": "elementary functions of float32 values",
 }
 PICKLE_PATTERN = re.compile(
@@ -51,7 +53,9 @@ PICKLE_PATTERN = re.compile(
 )
 LOCATION_PATTERN = re.compile(r'(?:File "|Raised from )(.*?)(?:", line | \()(\d+)')
 # Such a function converts the run-time arguments of an exception to Python objects.
-UNWRAPPER_PATTERN = re.compile(r'(?<=store ptr )@"?__excinfo_unwrap_args[\w.]+"?')
+UNWRAPPER_PATTERN = re.compile(
+    r'^(?!define|declare)(.*)@"?__excinfo_unwrap_args[\w.]+"?', re.MULTILINE
+)
 
 
 def is_user_file(file_name: str) -> bool:
@@ -126,7 +130,7 @@ def compile_module(dispatcher: Any, signature: Signature) -> tuple[Any, ObjectFi
     ]
     for result in results:
         text = PICKLE_PATTERN.sub(replace_pickle, result.library.get_llvm_str())
-        texts.append(UNWRAPPER_PATTERN.sub("null", text))
+        texts.append(UNWRAPPER_PATTERN.sub(r"\1null", text))
     module = link_modules(texts, machine)
     optimize_module(module, machine)
     return declaration, ObjectFile(machine.emit_object(module)), module
@@ -191,6 +195,12 @@ def explain_exception(error: Exception, code: Any) -> Failure:
         for file_name, line_number in LOCATION_PATTERN.findall(text)
         if is_user_file(str(Path(file_name).resolve()))
     ]
+    if undefined := re.search(r"NameError: name '(\w+)'", text):
+        locations = [
+            (code.co_filename, instruction.positions.lineno or 0)
+            for instruction in dis.get_instructions(code)
+            if instruction.argval == undefined[1] and instruction.positions
+        ] or locations
     file_name, line_number = locations[0] if locations else (code.co_filename, code.co_firstlineno)
     if Path(file_name).resolve() == Path(code.co_filename).resolve():
         file_name = code.co_filename

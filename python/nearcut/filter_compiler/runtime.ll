@@ -191,24 +191,34 @@ end:
   ret i32 %result
 }
 
-; np.dot() of two vectors. Another kind than 'd', which is float64, remains an undefined symbol.
-declare void @numba_dot_of_other_type()
+; The products of BLAS, in column-major order. Numba passes the factors 1 and 0, which these ignore.
+; Another kind than 'd', which is float64, remains an undefined symbol.
+declare void @numba_product_of_other_type()
 
-define i32 @numba_xxdot(i8 %kind, i8 %conjugates, i64 %count, ptr %x, ptr %y, ptr %result) alwaysinline {
-entry:
+define internal void @require_double(i8 %kind) alwaysinline {
   %is_double = icmp eq i8 %kind, 100
-  br i1 %is_double, label %test, label %refuse
+  br i1 %is_double, label %end, label %refuse
 refuse:
-  call void @numba_dot_of_other_type()
-  ret i32 0
+  call void @numba_product_of_other_type()
+  br label %end
+end:
+  ret void
+}
+
+define internal void @add_products(i64 %count, ptr %x, i64 %x_stride, ptr %y, i64 %y_stride,
+                                   ptr %result) {
+entry:
+  br label %test
 test:
   %index = phi i64 [0, %entry], [%next_index, %add]
   %sum = phi double [0.0, %entry], [%next_sum, %add]
   %is_complete = icmp eq i64 %index, %count
   br i1 %is_complete, label %end, label %add
 add:
-  %x.address = getelementptr double, ptr %x, i64 %index
-  %y.address = getelementptr double, ptr %y, i64 %index
+  %x.index = mul i64 %index, %x_stride
+  %y.index = mul i64 %index, %y_stride
+  %x.address = getelementptr double, ptr %x, i64 %x.index
+  %y.address = getelementptr double, ptr %y, i64 %y.index
   %x.value = load double, ptr %x.address
   %y.value = load double, ptr %y.address
   %product = fmul double %x.value, %y.value
@@ -217,6 +227,58 @@ add:
   br label %test
 end:
   store double %sum, ptr %result
+  ret void
+}
+
+define i32 @numba_xxdot(i8 %kind, i8 %conjugates, i64 %count, ptr %x, ptr %y, ptr %result) alwaysinline {
+  call void @require_double(i8 %kind)
+  call void @add_products(i64 %count, ptr %x, i64 1, ptr %y, i64 1, ptr %result)
+  ret i32 0
+}
+
+; An order other than 'n' transposes its matrix.
+define i32 @numba_xxgemm(i8 %kind, i8 %a_order, i8 %b_order, i64 %row_count, i64 %column_count,
+                         i64 %term_count, ptr %alpha, ptr %a, i64 %a_stride, ptr %b, i64 %b_stride,
+                         ptr %beta, ptr %c, i64 %c_stride) alwaysinline {
+entry:
+  call void @require_double(i8 %kind)
+  %is_a_plain = icmp eq i8 %a_order, 110
+  %is_b_plain = icmp eq i8 %b_order, 110
+  %a.row_stride = select i1 %is_a_plain, i64 1, i64 %a_stride
+  %a.term_stride = select i1 %is_a_plain, i64 %a_stride, i64 1
+  %b.term_stride = select i1 %is_b_plain, i64 1, i64 %b_stride
+  %b.column_stride = select i1 %is_b_plain, i64 %b_stride, i64 1
+  %count = mul i64 %row_count, %column_count
+  br label %test
+test:
+  %index = phi i64 [0, %entry], [%next_index, %multiply]
+  %is_complete = icmp eq i64 %index, %count
+  br i1 %is_complete, label %end, label %multiply
+multiply:
+  %row = urem i64 %index, %row_count
+  %column = udiv i64 %index, %row_count
+  %a.index = mul i64 %row, %a.row_stride
+  %b.index = mul i64 %column, %b.column_stride
+  %c.column = mul i64 %column, %c_stride
+  %c.index = add i64 %c.column, %row
+  %a.row = getelementptr double, ptr %a, i64 %a.index
+  %b.column = getelementptr double, ptr %b, i64 %b.index
+  %c.element = getelementptr double, ptr %c, i64 %c.index
+  call void @add_products(i64 %term_count, ptr %a.row, i64 %a.term_stride, ptr %b.column,
+                          i64 %b.term_stride, ptr %c.element)
+  %next_index = add i64 %index, 1
+  br label %test
+end:
+  ret i32 0
+}
+
+define i32 @numba_xxgemv(i8 %kind, i8 %order, i64 %row_count, i64 %column_count, ptr %alpha, ptr %a,
+                         i64 %a_stride, ptr %x, ptr %beta, ptr %y) alwaysinline {
+  %is_plain = icmp eq i8 %order, 110
+  %result_count = select i1 %is_plain, i64 %row_count, i64 %column_count
+  %term_count = select i1 %is_plain, i64 %column_count, i64 %row_count
+  call i32 @numba_xxgemm(i8 %kind, i8 %order, i8 110, i64 %result_count, i64 1, i64 %term_count,
+                         ptr %alpha, ptr %a, i64 %a_stride, ptr %x, i64 0, ptr %beta, ptr %y, i64 0)
   ret i32 0
 }
 
