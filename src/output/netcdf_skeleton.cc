@@ -176,6 +176,7 @@ class SkeletonBuilder {
     std::vector<hsize_t> chunk_shape;
     for (const ResultAxis& axis : description_.axes) {
       if (axis.is_dimension) {
+        add_plain_dimension(axis.name, axis.size());
         shape.push_back(axis.size());
         chunk_shape.push_back(axis.chunk_size);
       }

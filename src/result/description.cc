@@ -73,7 +73,8 @@ void add_axis_coordinate(const Axis& axis, std::size_t axis_index, ResultDescrip
 }
 
 void add_coordinates(const Axis& axis, std::size_t axis_index, ResultDescription& description) {
-  const bool is_absent = !axis.is_dimension && axis.lower_bounds.empty();
+  const bool is_absent =
+      (!axis.is_dimension && axis.lower_bounds.empty()) || has_kind(axis, AxisKind::pixel);
   if (!is_absent) {
     add_axis_coordinate(axis, axis_index, description);
   }

@@ -27,7 +27,7 @@ def assert_pixels_equal(result, pixels):
 
 def test_result_lists_pixels_in_the_order_of_their_granules(cluster, orbits):
     result = cluster.query({"dataset": orbits.name, "dtype": "float32", "box": {"lat": [-30, 40]}})
-    assert set(result.sst.coords) == {"pixel", "time", "lat", "lon"}
+    assert set(result.sst.coords) == {"time", "lat", "lon"}
     assert "pixel_counts" not in result.attrs["nearcut_query"]
     assert_pixels_equal(result, select_pixels(orbits.pixels, abs(orbits.pixels["lat"] - 5) <= 35))
 
@@ -49,7 +49,12 @@ def test_every_client_and_format_has_the_pixels(cluster, client, orbits, dataset
     for name in ("pixels.csv", "pixels.zarr", "pixels.nc"):
         cluster.run("query", tmp_path / "query.json", "-o", tmp_path / name)
     table = pd.read_csv(tmp_path / "pixels.csv", parse_dates=["time"])
-    for result in (table, xr.open_zarr(tmp_path / "pixels.zarr"), client.query(query).to_xarray()):
+    client.query(query).to_netcdf(tmp_path / "python.nc")
+    client.query(query).to_zarr(tmp_path / "python.zarr")
+    files = [
+        xr.load_dataset(tmp_path / name) for name in ("pixels.zarr", "python.nc", "python.zarr")
+    ]
+    for result in (table, *files, client.query(query).to_xarray()):
         np.testing.assert_array_equal(result["time"].values, dates)
         np.testing.assert_allclose(result["sst"], pixels["sst"], rtol=2e-7)
 

@@ -1,3 +1,4 @@
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
@@ -31,6 +32,14 @@ def test_binned_sample_equals_numpy(cluster, dataset_name, file_names, name, dro
     for resolution in (1, 0.25, 0.2):
         query = make_binning_query(dataset_name, name, resolution=resolution)
         assert_binned(cluster.query(query), pixels, name)
+
+
+def test_valid_range_removes_failed_retrievals_without_a_question(cluster, dataset_name):
+    path, name = DIRECTORY / "l2p_modis_aqua.nc", "sea_surface_temperature"
+    cluster.run("ingest", dataset_name, path)
+    result = cluster.query(make_binning_query(dataset_name, name))
+    with netCDF4.Dataset(path) as file:
+        assert result[f"{name}_count"].sum() == file[name][:].count() == 7999
 
 
 def test_main_job_flags_work_on_a_granule(cluster, dataset_name, tmp_path):

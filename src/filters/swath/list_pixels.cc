@@ -320,8 +320,7 @@ Result<Bands> find_bands(const Schema& schema) {
 void set_pixel_axis(std::int64_t size, Schema& schema) {
   reserve_planning_table(size * (sizeof(double) + 2 * sizeof(Boundary)));
   Axis axis{.name = std::string(get_axis_name(AxisKind::pixel)),
-            .values = std::vector<double>(size),
-            .attributes = {{"long_name", "index of the pixel"}}};
+            .values = std::vector<double>(size)};
   std::iota(axis.values.begin(), axis.values.end(), 0);
   set_list_axis(std::move(axis), schema);
 }

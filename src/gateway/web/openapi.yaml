@@ -1448,6 +1448,17 @@ components:
               kind: {enum: [quantity, flag, count, direction]}
               scale: {enum: [absolute, difference, unknown]}
               attributes: *attributes
+        layout: {description: Absent for a grid, enum: [swath]}
+        swath:
+          description: Only for the layout `swath`, whose `axes` has only the start times of its pages.
+          type: object
+          properties:
+            granule_count: *count
+            pixel_count: *count
+            time: {type: array, items: *text}
+            lat: {type: array, items: {type: number}}
+            lon: {type: array, items: {type: number}}
+            tile_counts: *counts
         segment_shape: *counts
         segment_step_counts: *counts
         chunk_shape: *counts

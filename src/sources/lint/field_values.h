@@ -20,6 +20,8 @@ struct LintedField {
   const SourceArray& stated;
   VariableProfile profile;
   DecodedArray decoded;
+  /// Unlike a grid, a swath keeps its failed retrievals, which its valid range is meant to remove.
+  bool is_swath = false;
 
   [[nodiscard]] const Packing& get_packing() const { return decoded.metadata.packings.front(); }
 };

@@ -235,8 +235,9 @@ LintResult check_range_against_sample(const LintedField& field) {
     return std::nullopt;
   }
   NEARCUT_ASSIGN_OR_RETURN(const RangeEffect effect, measure_range_effect(array, packing));
-  const bool is_stale = effect.removes_majority() ||
-                        (effect.removes_measurements() && !is_overshoot(array, packing, effect));
+  const bool is_stale =
+      effect.removes_majority() ||
+      (!field.is_swath && effect.removes_measurements() && !is_overshoot(array, packing, effect));
   return is_stale ? make_range_question(field, *stated) : std::nullopt;
 }
 

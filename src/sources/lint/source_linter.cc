@@ -63,8 +63,8 @@ LintResult check_absent_units(const LintedField& field, const std::string& earli
 
 }  // namespace
 
-SourceLinter::SourceLinter(SourceProfile profile, const Dataset* existing)
-    : profile_(std::move(profile)), has_stored_grid_(existing != nullptr) {
+SourceLinter::SourceLinter(SourceProfile profile, const Dataset* existing, bool is_swath)
+    : profile_(std::move(profile)), has_stored_grid_(existing != nullptr), is_swath_(is_swath) {
   if (existing == nullptr) {
     return;
   }
@@ -113,7 +113,9 @@ std::optional<std::pair<double, double>> SourceLinter::find_value_range(
 }
 
 Status SourceLinter::check_variable(const SourceArray& array, const CfFile& file) {
-  LintedField field{array, get_variable_profile(profile_, array.name)};
+  LintedField field{.stated = array,
+                    .profile = get_variable_profile(profile_, array.name),
+                    .is_swath = is_swath_};
   NEARCUT_ASSIGN_OR_RETURN(field.decoded, decode_array(array, field.profile));
   const DatasetVariable& variable = field.decoded.metadata;
   VariableHistory& history = histories_[array.name];

@@ -15,7 +15,7 @@ namespace nearcut {
 class SourceLinter {
  public:
   /// `existing` is the dataset that the series continues, or nullptr.
-  SourceLinter(SourceProfile profile, const Dataset* existing);
+  SourceLinter(SourceProfile profile, const Dataset* existing, bool is_swath = false);
 
   /// `file` is the result of decode_cf_file() for `source`.
   [[nodiscard]] Status check_file(const std::string& path, const ArraySource& source,
@@ -48,6 +48,7 @@ class SourceLinter {
 
   const SourceProfile profile_;
   const bool has_stored_grid_;
+  const bool is_swath_;
   std::string path_;
   std::map<std::string, VariableHistory> histories_;
   std::vector<OpenQuestion> questions_;

@@ -35,7 +35,7 @@ class GranuleSeriesBuilder {
         collects_questions_(options.collects_questions),
         has_variable_selection_(!options.cf_options.variable_names.empty()),
         profile_(std::move(profile)),
-        linter_(profile_.get_profile(), existing) {
+        linter_(profile_.get_profile(), existing, /*is_swath=*/true) {
     series_.options = options.cf_options;
     series_.options.profile = profile_.get_profile();
     if (existing != nullptr) {
