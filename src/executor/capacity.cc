@@ -305,6 +305,12 @@ std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
     if (has_geometry(input.grid) && stage.traits.is_cellwise && stage.traits.removes_cells) {
       byte_count += kMaskBytesPerRow * input.grid.lat->size();
     }
+    if (stage.traits.selects_positions) {
+      // The cells of regions do not follow from the axes.
+      for (const ByteSpan table : stage.plan->list_shared_tables()) {
+        byte_count += table.size();
+      }
+    }
     if (stage.traits.joins_columns) {
       // Its tables have an index or a coordinate for each cell of each axis.
       byte_count += get_axis_bytes(input.grid) / 2;

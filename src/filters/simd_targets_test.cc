@@ -42,7 +42,8 @@ void add_drawn_variable(TestDataset& data, std::string name, DataType type, bool
   const Grid& grid = data.dataset.grid;
   const auto distribution = static_cast<Distribution>(random() % 3);
   const std::uint64_t run_length = std::array{2, 9, 150, 1 << 30}[random() % 4];
-  std::vector<double> values(grid.time->size() * grid.lat->size() * grid.lon->size());
+  std::vector<double> values(grid.time->size() * grid.level->size() * grid.lat->size() *
+                             grid.lon->size());
   bool is_missing = false;
   for (double& value : values) {
     is_missing = is_missing != (random() % run_length == 0);
@@ -58,11 +59,15 @@ void add_drawn_variable(TestDataset& data, std::string name, DataType type, bool
 }
 
 /// `a` and `b` are real variables, and `i` and `j` are integers.
-TestDataset draw_dataset(int seed, std::int64_t step_count) {
+TestDataset draw_dataset(int seed, std::int64_t step_count, std::int64_t level_count) {
   std::mt19937_64 random(seed);
   const auto width = static_cast<std::int64_t>(3 + 2 * (random() % 100));
   const auto height = static_cast<std::int64_t>(3 + random() % 9);
   TestDataset data(step_count, make_sequence(10.5, 1, height), make_sequence(0.5, 1, width));
+  if (level_count > 1) {
+    data.dataset.grid.level =
+        std::make_shared<Axis>(Axis{.name = "level", .values = make_sequence(1, 3, level_count)});
+  }
   const auto draw_integer_type = [&] {
     DataType type = DataType::float32;
     while (is_floating_point(type)) {
@@ -79,10 +84,10 @@ TestDataset draw_dataset(int seed, std::int64_t step_count) {
 }
 
 void expect_equal_targets(const std::string& filters, std::int64_t step_count = 5,
-                          int seed_count = 6 * kTypeCount) {
+                          int seed_count = 6 * kTypeCount, std::int64_t level_count = 1) {
   for (int seed = 0; seed < seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={} filters={}", seed, filters));
-    const TestChain chain = plan_chain(draw_dataset(seed, step_count), filters);
+    const TestChain chain = plan_chain(draw_dataset(seed, step_count, level_count), filters);
     const TestDivision division =
         seed % 2 == 0 ? TestDivision{} : TestDivision{{500, 5, 67}, 3, 0, 2};
     std::optional<TestResult> expected;
@@ -135,6 +140,27 @@ TEST(SimdTargetsTest, FiltersGiveEqualBits) {
 TEST(SimdTargetsTest, LongSeriesGiveEqualBits) {
   expect_equal_targets(R"({"name": "reduce_time", "statistics": ["p10", "median", "mean", "std"]})",
                        /*step_count=*/301, kTypeCount);
+}
+
+TEST(SimdTargetsTest, HeatwavesGiveEqualBits) {
+  for (const int percentile : {20, 90}) {
+    expect_equal_targets(
+        fmt::format(R"({{"name": "marine_heatwave", "variable": "a", "percentile": {},
+                                          "outputs": ["intensity", "threshold", "climatology"]}})",
+                    percentile),
+        /*step_count=*/400, /*seed_count=*/kTypeCount);
+  }
+}
+
+TEST(SimdTargetsTest, ColumnsGiveEqualBits) {
+  for (const char* filters : {
+           R"({"name": "reduce_levels", "statistics": "integral"})",
+           R"({"name": "reduce_levels", "statistics": ["mean", "thickness"]})",
+           R"({"name": "find_level", "variable": "a", "threshold": 1})",
+           R"({"name": "find_level", "variable": "a", "threshold": 9, "reference_level": 2})",
+       }) {
+    expect_equal_targets(filters, /*step_count=*/2, 3 * kTypeCount, /*level_count=*/5);
+  }
 }
 
 TEST(SimdTargetsTest, ExpressionsGiveEqualBits) {

@@ -8,6 +8,7 @@
 #include "grid/axis_factory.h"
 #include "grid/axis_kind.h"
 #include "grid/geometry/native_grid.h"
+#include "grid/region_labels.h"
 
 namespace nearcut {
 namespace {
@@ -54,6 +55,11 @@ Status check_same_coordinates(const Axis& expected, const Axis& actual) {
   if (!std::ranges::equal(expected.auxiliary_coordinates, actual.auxiliary_coordinates,
                           are_equal)) {
     return make_error(ErrorCode::invalid_argument, "the positions along axis '{}' differ",
+                      expected.name);
+  }
+  if (get_attribute<std::string>(expected.attributes, kRegionLabelsAttribute) !=
+      get_attribute<std::string>(actual.attributes, kRegionLabelsAttribute)) {
+    return make_error(ErrorCode::invalid_argument, "the labels along axis '{}' differ",
                       expected.name);
   }
   return {};

@@ -60,14 +60,14 @@ def test_cached_fields_give_the_same_outputs(source):
         xr.testing.assert_equal(query.cache(True).to_xarray(), expected)
 
 
-def test_given_thresholds_replace_the_baseline(client, source):
+def test_given_thresholds_replace_the_baseline(source, dataset_name):
     outputs = OUTPUTS[:3]
-    source.select().marine_heatwave(outputs=OUTPUTS[3:]).save_dataset("heatwave_fields")
+    source.select().marine_heatwave(outputs=OUTPUTS[3:]).save_dataset(dataset_name)
     expected = source.select().marine_heatwave(outputs=outputs).to_xarray()
 
     query = source.select().marine_heatwave(
-        threshold="heatwave_fields:sst_threshold",
-        climatology="heatwave_fields:sst_climatology",
+        threshold=f"{dataset_name}:sst_threshold",
+        climatology=f"{dataset_name}:sst_climatology",
         outputs=outputs,
     )
 

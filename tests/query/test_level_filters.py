@@ -28,7 +28,9 @@ def ingest_columns(cluster, directory, name, values, depths, bounds=None, segmen
     variables = {"temp": (tuple(coordinates), values, {"units": "degC"})}
     variables |= {} if bounds is None else {"edges": (("depth", "side"), bounds)}
     xr.Dataset(variables, coordinates).to_netcdf(directory / f"{name}.nc")
-    cluster.run("ingest", name, directory / f"{name}.nc", "--segment-shape", segment_shape)
+    cluster.run(
+        "ingest", name, directory / f"{name}.nc", "--replace", "--segment-shape", segment_shape
+    )
 
 
 def draw_columns(shape):

@@ -115,15 +115,65 @@ def test_every_output_has_the_labels(cluster, labelled, tmp_path):
     np.testing.assert_allclose(table.sst_mean, result.sst_mean.values.ravel(), rtol=1e-14)
 
 
-def test_saved_dataset_keeps_the_labels(client, labelled):
-    labelled.save_dataset("labelled_regions")
+def test_saved_dataset_keeps_the_labels(client, labelled, dataset_name):
+    labelled.save_dataset(dataset_name)
     expected = labelled.to_xarray().sst_mean
 
-    part = client.dataset("labelled_regions").select("sst_mean", region=(1, 3)).to_xarray()
-    lazy = xr.open_dataset("nearcut://labelled_regions", engine=NearcutBackend, client=client)
+    part = client.dataset(dataset_name).select("sst_mean", region=(1, 3)).to_xarray()
+    lazy = xr.open_dataset(f"nearcut://{dataset_name}", engine=NearcutBackend, client=client)
 
     xr.testing.assert_equal(part.sst_mean, expected.isel(region=slice(1, 4)))
     xr.testing.assert_equal(lazy.sst_mean.sel(region=LABELS[3]), expected.sel(region=LABELS[3]))
+
+
+def test_saved_results_with_other_labels_are_not_compared(client, source, labelled, dataset_name):
+    labelled.save_dataset(dataset_name)
+    reordered = make_collection(draw_discs(len(LABELS)), LABELS[::-1])
+    source.select().reduce_regions(reordered, label="name").save_dataset(f"{dataset_name}_other")
+
+    with pytest.raises(InvalidQueryError, match="the labels along axis 'region' differ"):
+        client.dataset(dataset_name).select("sst_mean").difference(
+            f"{dataset_name}_other:sst_mean"
+        ).explain()
+
+
+def test_thousands_of_regions_are_written_and_saved(
+    cluster, client, source, dataset_name, tmp_path
+):
+    corners = [(index % 170 * 2, index // 170 * 2 - 40) for index in range(5000)]
+    labels = [f"The cell whose corner is at {corner}" for corner in corners]
+    cells = make_collection([shapely.box(x, y, x + 2, y + 2) for x, y in corners], labels)
+    query = source.select().reduce_regions(cells, label="name")
+
+    query.save_dataset(dataset_name)
+    cluster.run("query", "--dataset", dataset_name, "-o", tmp_path / "cells.nc")
+
+    result = xr.load_dataset(tmp_path / "cells.nc").sst_mean
+    assert list(result.region.values) == labels
+    np.testing.assert_array_equal(result, source.values.values[..., :170].reshape(20, -1)[:, :5000])
+
+
+def test_regions_of_a_curvilinear_grid_equal_their_polygons(
+    cluster, client, dataset_name, tmp_path
+):
+    rows, columns = np.mgrid[:40, :90]
+    positions = {
+        "lat": (("y", "x"), 20 + rows + 0.1 * columns, {"units": "degrees_north"}),
+        "lon": (("y", "x"), columns - 0.3 * rows, {"units": "degrees_east"}),
+    }
+    values = np.random.default_rng(1).normal(size=(3, *rows.shape))
+    coordinates = positions | {"time": xr.date_range("2020-01-01", periods=3)}
+    xr.Dataset({"ice": (("time", "y", "x"), values)}, coordinates).to_netcdf(tmp_path / "ice.nc")
+    cluster.run("ingest", dataset_name, tmp_path / "ice.nc", "--segment-shape", "2,16,50")
+    query = client.dataset(dataset_name).select("ice").astype("float64")
+    shapes = [shapely.Point(x, 42.01).buffer(15) for x in (10, 30, 70)]
+
+    result = query.reduce_regions(make_collection(shapes), *STATISTICS).to_xarray()
+
+    for index, shape in enumerate(shapes):
+        expected = query.polygon(shape).reduce_space(*STATISTICS).to_xarray()
+        for name in (f"ice_{statistic}" for statistic in STATISTICS):
+            np.testing.assert_allclose(result[name][:, index], expected[name], 1e-10)
 
 
 def test_id_of_a_feature_can_be_its_label(source):

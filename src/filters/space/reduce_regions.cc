@@ -12,6 +12,7 @@
 #include "grid/axis_factory.h"
 #include "grid/axis_kind.h"
 #include "grid/region_labels.h"
+#include "stream/planning_monitor.h"
 
 namespace nearcut {
 namespace {
@@ -58,6 +59,9 @@ Result<RegionCells> find_region_cells(const Features& features, const Grid& grid
                             "filter 'reduce_regions': a region has {} cells; the limit is {}",
                             cell_count, INT32_MAX);
         }
+        // A growing vector briefly has three times its size.
+        reserve_planning_table(3 * sizeof(RowSpan) * (cells.get_all_spans().size() + spans.size()));
+        poll_planning_interruption();
         cells.append_region(spans);
         return {};
       }));
@@ -67,6 +71,7 @@ Result<RegionCells> find_region_cells(const Features& features, const Grid& grid
         "empty selection: no region of filter 'reduce_regions' contains the centre of "
         "a selected cell; positions are [longitude, latitude]");
   }
+  cells.release_spare_capacity();
   return cells;
 }
 

@@ -23,6 +23,7 @@ class RegionCells {
 
   /// `spans` are in row-major order.
   void append_region(std::span<const RowSpan> spans);
+  void release_spare_capacity() { spans_.shrink_to_fit(); }
 
   [[nodiscard]] std::span<const RowSpan> get_all_spans() const { return spans_; }
   [[nodiscard]] const Extent& get_extent(std::int64_t region_index) const {
