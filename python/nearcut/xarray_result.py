@@ -69,6 +69,11 @@ def load_result(stream: ResultStream | BatchedResult, **decode_options: Any) -> 
     for buffer in stream:
         arrays[buffer.variable][buffer.index] = buffer.data
     data = {variable: arrays[variable.name] for variable in description.variables}
-    return decode_dataset(
+    dataset = decode_dataset(
         description.coordinates | data, description.attributes, **decode_options
     ).load()
+    for name, values in arrays.items():
+        # With cftime, xarray decodes a missing time as the epoch.
+        if name in dataset and dataset[name].dtype == object:
+            dataset[name].values[np.isnan(values)] = np.nan
+    return dataset

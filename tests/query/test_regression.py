@@ -31,7 +31,7 @@ def pair(cluster, tmp_path_factory):
     packing = {"_FillValue": np.int16(-999), "scale_factor": 0.01, "add_offset": 290.0}
     variables = {"sst": (stored, packing | {"units": "K"}), "wind": (wind, {"units": "m s-1"})}
     path = write_source_file(tmp_path_factory.mktemp("lagged") / "a.nc", variables, LAT, LON, DAYS)
-    cluster.run("ingest", "lagged", path, "--segment-shape", "16,3,40")
+    cluster.run("ingest", "lagged", path, "--replace", "--segment-shape", "16,3,40")
     return np.where(stored == -999, np.nan, stored * 0.01 + 290), wind.astype(float)
 
 
@@ -75,6 +75,28 @@ def test_lags_count_absent_steps(query, pair, name):
         fits = fit_lines(sst, shift_steps(wind, DAYS, lag))
         names = FIT_NAMES if name == "regression" else ("correlation", "count")
         assert_fits_match(result.sel(lag=lag), fits, names)
+
+
+@pytest.mark.parametrize("lags", [None, [-20, 0, 7]])
+def test_series_with_missing_values_is_the_covariate(query, pair, lags):
+    series = np.where(DAYS % 11 == 3, np.nan, np.sin(DAYS / 3))
+    dates = pd.Timestamp("2020-01-01") + pd.to_timedelta(DAYS, "D")
+
+    fits = query.with_inputs(index=pd.Series(series, dates)).regression("index:values", lags=lags)
+
+    result = fits.to_xarray()
+    for lag in lags or [0]:
+        expected = fit_lines(pair[0], shift_steps(series, DAYS, lag)[:, None, None])
+        assert_fits_match(result.sel(lag=lag) if lags else result, expected)
+
+
+def test_saved_lags_are_selected_by_a_box(client, query, dataset_name):
+    fits = query.regression("wind", lags=[-3, 0, 3, 9])
+    fits.save_dataset(dataset_name)
+
+    part = client.dataset(dataset_name).select("sst_slope", lag=(-3, 3)).to_xarray()
+
+    xr.testing.assert_equal(part.sst_slope, fits.to_xarray().sst_slope[:3])
 
 
 def test_time_of_max_gives_the_lag_of_the_best_correlation(query):
@@ -153,6 +175,17 @@ def test_times_of_extremes_are_the_first_and_exact(cluster, tmp_path, dtype):
     cluster.run("query", tmp_path / "query.json", "-o", tmp_path / "times.csv")
     table = pd.read_csv(tmp_path / "times.csv", parse_dates=["sst_time_of_max"])
     np.testing.assert_array_equal(table.sst_time_of_max, result.sst_time_of_max.values.ravel())
+
+
+def test_missing_time_of_another_calendar_is_no_date(cluster, tmp_path):
+    stored = np.float32([[np.nan, 1], [np.nan, 2]])
+    axes = {"time": [0, 59], "lat": [0], "lon": [0, 1], "calendar": "360_day"}
+    source = ingest_values(cluster, tmp_path, stored, **axes)
+
+    times = source.select().reduce_time("time_of_max").to_xarray().sst_time_of_max
+
+    assert list(times.isnull().values.flat) == [True, False]
+    assert times.values[0, 1].isoformat() == "2020-02-30T00:00:00"
 
 
 def test_cached_times_of_extremes_equal_uncached_ones(client, pair):
