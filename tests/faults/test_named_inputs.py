@@ -63,8 +63,15 @@ def expected_digests(slow_cluster):
 
 
 def find_gateway(cluster, job_id):
-    node_id = wait_until(lambda: show_job(cluster, job_id).get("gateway"), "the job has a gateway")
-    return next(node for node in cluster.get_nodes("compute") if node["id"] == node_id)
+    """A detached job that completed while the test was stalled has none, so any node serves."""
+
+    def find_started_job():
+        job = show_job(cluster, job_id)
+        return job if job.get("gateway") or job["state"] == "completed" else None
+
+    node_id = wait_until(find_started_job, "the job has started")["gateway"]
+    nodes = cluster.get_nodes("compute")
+    return next((node for node in nodes if node["id"] == node_id), nodes[0])
 
 
 @pytest.mark.parametrize("connection_count", [1, 3])
@@ -105,9 +112,9 @@ def test_detached_job_survives_its_gateway_and_a_storage_node(cluster):
     )
 
 
-def test_resumed_query_reads_the_pinned_version_of_its_inputs(cluster):
-    generate_dataset(cluster, 70, 3, 2, "16,45,60", "changing")
-    inputs = {name: value | {"dataset": "changing"} for name, value in QUERY["inputs"].items()}
+def test_resumed_query_reads_the_pinned_version_of_its_inputs(cluster, dataset_name):
+    generate_dataset(cluster, 70, 3, 2, "16,45,60", dataset_name)
+    inputs = {name: value | {"dataset": dataset_name} for name, value in QUERY["inputs"].items()}
     query = nearcut.connect(cluster.config_path).query(
         QUERY | {"inputs": inputs, "box": {"time": ["", "2020-02"]}}
     )
@@ -115,7 +122,7 @@ def test_resumed_query_reads_the_pinned_version_of_its_inputs(cluster):
     with contextlib.closing(query.stream()) as stream:
         first = next(iter(stream))
 
-    cluster.run("dataset", "remove-steps", "changing", "--time", "2020-02-10")
+    cluster.run("dataset", "remove-steps", dataset_name, "--time", "2020-02-10")
 
     assert sorted(map(get_digest, [first, *query.stream(first.cursor)])) == expected_digests
     with pytest.raises(nearcut.InvalidQueryError, match="lacks the time step 2020-02-10"):

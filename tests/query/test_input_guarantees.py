@@ -56,15 +56,16 @@ def make_query(names, mode, reducer=MONTHLY):
 
 @parametrize_by_mode
 def test_user_needs_access_to_each_input_of_a_query_and_of_a_saved_result(cluster, names, mode):
-    ada, ben = (add_user_view(cluster, f"{name}_{mode}")[0] for name in ("ada", "ben"))
+    ada_name, ben_name = f"ada_{names[0]}", f"ben_{names[0]}"
+    ada, ben = (add_user_view(cluster, name)[0] for name in (ada_name, ben_name))
     nested = {"dataset": names[0], "inputs": {"y": make_query(names, mode)}}
     paths = [write_query(cluster, query) for query in (make_query(names, mode), nested)]
-    saved_name = f"ada_{mode}.result"
+    saved_name = f"{ada_name}.result"
     assert cluster.run_json("explain", paths[0])["inputs"][0]["mode"] == mode
     write_result(ben, "query", paths[0])
     ada.run("query", paths[0], "--save-as", saved_name)
 
-    cluster.run("dataset", "restrict", names[1], f"ada_{mode}")
+    cluster.run("dataset", "restrict", names[1], ada_name)
 
     for path in paths:
         for command in (
@@ -73,7 +74,7 @@ def test_user_needs_access_to_each_input_of_a_query_and_of_a_saved_result(cluste
             ["query", "-o", path.with_suffix(".nc")],
         ):
             assert "restricted" in ben.run(*command, path, check=False).stderr
-    refusal = ada.run("dataset", "grant", saved_name, f"ben_{mode}", check=False).stderr
+    refusal = ada.run("dataset", "grant", saved_name, ben_name, check=False).stderr
     assert f"computed from dataset '{names[1]}'" in refusal
     provenance = ada.run_json("dataset", "show", saved_name)["provenance"]
     assert provenance["versions"] == {f"dataset/{name}": 1 for name in names}
@@ -169,7 +170,7 @@ def test_input_reads_the_version_that_it_states(cluster, client, names):
 
 @parametrize_by_mode
 def test_usage_includes_the_inputs(cluster, names, mode):
-    user_name = f"usage_{mode}"
+    user_name = f"usage_{names[0]}"
     user = add_user_view(cluster, user_name)[0]
     query = make_query(names, mode) | {"cache": False}
 
