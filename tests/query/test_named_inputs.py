@@ -498,3 +498,19 @@ def test_binned_swath_is_an_input(cluster, client, dataset_name):
     assert (
         float(abs(query.difference(f"swath:{name}").to_xarray()[f"{name}_difference"]).max()) == 0
     )
+
+
+@pytest.mark.skipif(not GRID_SAMPLES.is_dir(), reason="the sample files are absent")
+def test_projected_input_with_a_wider_box_fills_the_outer_cells(cluster, client, dataset_name):
+    name = "cdr_seaice_conc"
+    path = GRID_SAMPLES / "seaice_cdr_v4_north_20211231.nc"
+    cluster.run("ingest", dataset_name, path, "--variables", name, "--grid-mapping", "text")
+    ice = client.dataset(dataset_name)
+    saved = ice.select(name).regrid(1).astype("float64").save_dataset(f"{dataset_name}_regular")
+    query = saved.select(lat=(70.3, 80.6), lon=(170.3, 200.6))
+
+    wider = ice.select(name, lat=(68, 83), lon=(165, 205)).regrid(grid=saved)
+    result = query.with_inputs(ice=wider).derive("joined", f"ice:{name}").to_xarray()
+
+    assert result[name].notnull().all()
+    np.testing.assert_allclose(result.joined, result[name], atol=1e-6)
