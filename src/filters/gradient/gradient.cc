@@ -189,7 +189,7 @@ class GradientPlan final : public FilterPlan {
   }
 
   double get_nanoseconds_per_input_cell() const override {
-    return 0.7 * static_cast<double>(variable_indices_.size());
+    return static_cast<double>(variable_indices_.size() * parts_.size());
   }
 
  private:

@@ -196,12 +196,25 @@ std::vector<Region> list_occupied_blocks(const Schema& input, std::span<const Ro
   return blocks;
 }
 
+double estimate_step_nanoseconds(const RegionReduction& reduction) {
+  constexpr double kNanosecondsPerSpan = 10;
+  constexpr double kNanosecondsPerCell = 0.3;
+  double nanoseconds = 0;
+  for (const RowSpan& span : reduction.cells.get_all_spans()) {
+    nanoseconds += kNanosecondsPerSpan + kNanosecondsPerCell * (span.end - span.begin);
+  }
+  return nanoseconds * static_cast<double>(reduction.variable_count);
+}
+
 class RegionReducerPlan final : public FilterPlan {
  public:
   RegionReducerPlan(const Schema& input, Schema output_schema, RegionReduction reduction)
       : FilterPlan(std::move(output_schema)),
         reduction_(std::move(reduction)),
-        blocks_(list_occupied_blocks(input, reduction_.cells.get_all_spans())) {}
+        blocks_(list_occupied_blocks(input, reduction_.cells.get_all_spans())),
+        nanoseconds_per_input_cell_(
+            estimate_step_nanoseconds(reduction_) /
+            static_cast<double>(input.grid.lat->size() * input.grid.lon->size())) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
     std::vector<Region> regions = blocks_;
@@ -216,9 +229,7 @@ class RegionReducerPlan final : public FilterPlan {
     return std::make_unique<RegionReducer>(get_output_schema(), reduction_);
   }
 
-  double get_nanoseconds_per_input_cell() const override {
-    return 0.3 * static_cast<double>(reduction_.variable_count);
-  }
+  double get_nanoseconds_per_input_cell() const override { return nanoseconds_per_input_cell_; }
 
   std::vector<ByteSpan> list_shared_tables() const override {
     return {std::as_bytes(reduction_.cells.get_all_spans())};
@@ -239,6 +250,7 @@ class RegionReducerPlan final : public FilterPlan {
  private:
   RegionReduction reduction_;
   std::vector<Region> blocks_;
+  double nanoseconds_per_input_cell_;
 };
 
 }  // namespace

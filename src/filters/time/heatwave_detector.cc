@@ -348,7 +348,7 @@ class HeatwavePlan : public Base {
   }
 
   double get_nanoseconds_per_input_cell() const override {
-    return settings_.field_variable_indices.empty() ? 4 : 0.5;
+    return settings_.field_variable_indices.empty() ? 4 : 2;
   }
 
  protected:

@@ -190,7 +190,7 @@ FilterPlanResult create_find_level_plan(const SearchParameters& parameters,
   const auto create_state = [settings = std::move(settings)] {
     return std::make_unique<LevelSearch>(settings);
   };
-  return create_level_sweep_plan(std::move(schema), {std::move(indices), create_state, 0.4});
+  return create_level_sweep_plan(std::move(schema), {std::move(indices), create_state});
 }
 
 LogicalFilter parse_find_level(JsonObjectReader& reader) {

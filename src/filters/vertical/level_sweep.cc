@@ -111,7 +111,8 @@ class LevelSweepPlan final : public FilterPlan {
   }
 
   double get_nanoseconds_per_input_cell() const override {
-    return sweep_.nanoseconds_per_input_cell;
+    // Includes the reads of most levels from other nodes, which the planner does not count.
+    return 2 * static_cast<double>(sweep_.variable_count);
   }
 
  private:

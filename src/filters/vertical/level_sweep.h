@@ -38,7 +38,8 @@ struct LevelSweep {
   /// The input levels in the order of reading. Not empty.
   std::vector<std::int64_t> level_indices;
   std::function<std::unique_ptr<LevelState>()> create_state;
-  double nanoseconds_per_input_cell = 1;
+  /// The input variables that the state reads.
+  std::size_t variable_count = 1;
 };
 
 /// `output_schema` has the time axis and the boundaries of the input.

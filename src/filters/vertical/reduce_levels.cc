@@ -164,8 +164,8 @@ FilterPlanResult create_reduce_levels_plan(const LevelParameters& parameters,
                              thicknesses = std::move(layers.thicknesses)] {
     return std::make_unique<LevelMoments>(variable_count, moments, thicknesses);
   };
-  return create_level_sweep_plan(std::move(schema), {std::move(layers.level_indices), create_state,
-                                                     0.4 * static_cast<double>(variable_count)});
+  return create_level_sweep_plan(std::move(schema),
+                                 {std::move(layers.level_indices), create_state, variable_count});
 }
 
 std::optional<ValueRange> read_range(JsonObjectReader& reader) {
