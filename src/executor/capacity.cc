@@ -7,6 +7,7 @@
 #include "base/json_memory.h"
 #include "base/mix_bits.h"
 #include "filters/sandbox/process.h"
+#include "filters/select/stencil_sampler.h"
 #include "grid/axis_kind.h"
 #include "grid/geometry/native_grid.h"
 #include "grid/swath/granule_page.h"
@@ -302,6 +303,11 @@ std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
         auxiliary_bytes + get_schema_bytes(input) + get_schema_bytes(output) +
         get_input_table_bytes(input.grid, output.grid) +
         kPlanBytesPerOutputAxisByte * (get_axis_bytes(output.grid, input.grid) - auxiliary_bytes);
+    // The stencils of positions first use the allowances for the query's and the axis's tables.
+    const std::size_t allowed_bytes =
+        estimate_query_memory_bytes(plan.query_text) - plan.query_text.size() +
+        kPlanBytesPerOutputAxisByte * sizeof(double) * output.grid.lon->size();
+    byte_count += std::max(get_stencil_table_bytes(*stage.plan), allowed_bytes) - allowed_bytes;
     if (has_geometry(input.grid) && stage.traits.is_cellwise && stage.traits.removes_cells) {
       byte_count += kMaskBytesPerRow * input.grid.lat->size();
     }

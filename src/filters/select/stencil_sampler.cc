@@ -97,16 +97,20 @@ class StencilSamplerPlan final : public FilterPlan {
     }
     set.max_pass_sample_count = std::clamp<std::int64_t>(
         kPassValueCount / max_cell_count / input_count, 1, kMaxPassSampleCount);
+    const auto schedule = get_schedule({0, std::ssize(set.stencils)});
+    schedule_bytes = schedule->get_memory_bytes();
+    read_count = schedule->reads.size();
   }
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
     const auto schedule = get_schedule(output_region.lon);
     std::vector<Region> regions;
+    regions.reserve(get_batch_count(output_region) * schedule->reads.size());
     for (std::int64_t batch = 0; batch < get_batch_count(output_region); ++batch) {
       for (const StencilSchedule::Read& read : schedule->reads) {
-        Region& region = regions.emplace_back(read.region);
-        region.time = has_times ? region.time : get_batch_steps(output_region, batch);
-        region.level_index = has_levels ? region.level_index : output_region.level_index;
+        regions.push_back({has_times ? read.time.widen() : get_batch_steps(output_region, batch),
+                           has_levels ? read.level_index : output_region.level_index,
+                           read.lat.widen(), read.lon.widen()});
       }
     }
     return regions;
@@ -162,10 +166,14 @@ class StencilSamplerPlan final : public FilterPlan {
 
   [[nodiscard]] std::shared_ptr<const StencilSchedule> get_schedule(IndexRange points) const {
     const std::scoped_lock lock(schedule_mutex_);
-    if (!last_schedule_ || last_schedule_->points != points) {
-      last_schedule_ = std::make_shared<StencilSchedule>(set, points);
+    const auto cached = std::ranges::find(schedules_, points, &StencilSchedule::points);
+    if (cached != schedules_.end()) {
+      return *cached;
     }
-    return last_schedule_;
+    std::erase_if(schedules_, [&](const auto& schedule) {
+      return !intersect_ranges(schedule->points, points).empty();
+    });
+    return schedules_.emplace_back(std::make_shared<StencilSchedule>(set, points));
   }
 
   StencilSet set;
@@ -177,10 +185,14 @@ class StencilSamplerPlan final : public FilterPlan {
   /// Of any stencil: its cells in one step, and its steps.
   std::int64_t max_cell_count = 1;
   std::int64_t max_step_count = 1;
+  /// Of the schedule of all positions.
+  std::size_t schedule_bytes = 0;
+  std::size_t read_count = 0;
 
  private:
   mutable std::mutex schedule_mutex_;
-  mutable std::shared_ptr<const StencilSchedule> last_schedule_;
+  /// Their ranges are disjoint, so they hold those of all tiles in about `schedule_bytes`.
+  mutable std::vector<std::shared_ptr<const StencilSchedule>> schedules_;
 };
 
 class StencilSampler final : public Filter {
@@ -196,8 +208,11 @@ class StencilSampler final : public Filter {
     scratch_ = arena.allocate_array<double>(2 * plan_.max_cell_count);
     results_ = arena.allocate_array<double>(plan_.get_result_count(region_));
     output_buffer_.allocate_rows(region_, arena);
-    // Declares the schedule and the driver's list of regions, at one read per position.
-    std::ignore = arena.allocate_array<std::byte>(region_.lon.size() * sizeof(Region));
+    // Declares these positions' share of the driver's list of regions.
+    const std::size_t list_bytes =
+        plan_.read_count * plan_.get_batch_count(region_) * sizeof(Region);
+    std::ignore = arena.allocate_array<std::byte>(list_bytes * region_.lon.size() /
+                                                  plan_.set.stencils.size());
   }
 
   Status init(const Region&) override {
@@ -212,13 +227,13 @@ class StencilSampler final : public Filter {
         std::div(static_cast<std::int64_t>(input_region_index), std::ssize(schedule_->reads));
     const StencilSchedule::Read& read = schedule_->reads[read_index];
     if (const IndexRange steps = plan_.get_batch_steps(region_, batch);
-        read.pass != pass_ || steps != batch_steps_) {
+        read.pass.widen() != pass_ || steps != batch_steps_) {
       finish_pass();
-      pass_ = read.pass;
+      pass_ = read.pass.widen();
       batch_steps_ = steps;
     }
-    auto entries =
-        std::span(schedule_->read_samples).subspan(read.entries.begin, read.entries.size());
+    auto entries = std::span(schedule_->read_samples)
+                       .subspan(read.entries.widen().begin, read.entries.widen().size());
     if (plan_.has_times) {
       entries = std::ranges::equal_range(entries, input.time_index, {}, [&](std::int32_t index) {
         return std::int64_t{schedule_->samples[index].step};
@@ -240,7 +255,7 @@ class StencilSampler final : public Filter {
           return is_valid ? static_cast<double>(stored) * column.scale + column.offset : kNan;
         };
         for (const std::int32_t index : entries) {
-          copy_cells(input, decode_cell, read.region.level_index,
+          copy_cells(input, decode_cell, read.level_index,
                      plan_.set.stencils[schedule_->samples[index].point],
                      get_cells(index, step_offset, variable));
         }
@@ -406,6 +421,13 @@ std::vector<Boundary> divide_track(std::span<const Stencil> stencils, const Axis
 }
 
 }  // namespace
+
+std::size_t get_stencil_table_bytes(const FilterPlan& plan) {
+  const auto* sampler = dynamic_cast<const StencilSamplerPlan*>(&plan);
+  return sampler == nullptr
+             ? 0
+             : std::span(sampler->set.stencils).size_bytes() + sampler->schedule_bytes;
+}
 
 std::unique_ptr<FilterPlan> create_stencil_sampler_plan(Schema schema, Axis point_axis,
                                                         StencilSampling sampling) {

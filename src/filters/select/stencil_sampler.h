@@ -19,6 +19,9 @@ struct StencilSampling {
   std::vector<Statistic> statistics;
 };
 
+/// Returns the memory that `plan` keeps for its positions, or 0 if it is no stencil sampler.
+[[nodiscard]] std::size_t get_stencil_table_bytes(const FilterPlan& plan);
+
 /// Returns the plan of a filter whose last axis, `point_axis`, has a value for each stencil.
 /// `schema` has the output variables, and the grid and the boundaries of the input.
 [[nodiscard]] std::unique_ptr<FilterPlan> create_stencil_sampler_plan(Schema schema,

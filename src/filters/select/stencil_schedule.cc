@@ -4,6 +4,8 @@
 #include <array>
 #include <optional>
 
+#include "stream/planning_monitor.h"
+
 namespace nearcut {
 namespace {
 
@@ -30,14 +32,14 @@ void visit_chunk_ranges(const AxisStencil& stencil, const AxisBlocks& blocks, co
   }
 }
 
-/// Returns the leading parts that have the location of the first, and its step unless
+/// Returns the leading parts that have the location of the first, up to a gap in their steps unless
 /// `joins_steps`.
 std::span<const Part> get_leading_parts(std::span<const Part> parts, bool joins_steps) {
-  const auto end = std::ranges::find_if(parts, [&](const Part& part) {
-    return part.location != parts.front().location ||
-           (!joins_steps && part.region.time != parts.front().region.time);
+  const auto last = std::ranges::adjacent_find(parts, [&](const Part& part, const Part& next) {
+    return part.location != next.location ||
+           (!joins_steps && part.region.time.end < next.region.time.begin);
   });
-  return {parts.begin(), end};
+  return {parts.begin(), last == parts.end() ? last : last + 1};
 }
 
 /// One region is cheaper than one per step if at least half of its steps are needed.
@@ -71,6 +73,7 @@ StencilSchedule::StencilSchedule(const StencilSet& set, IndexRange point_range)
   }
   std::ranges::stable_sort(keyed_samples, {}, &std::pair<std::uint64_t, Sample>::first);
   std::ranges::transform(keyed_samples, samples.begin(), &std::pair<std::uint64_t, Sample>::second);
+  keyed_samples = decltype(keyed_samples)();
   for (IndexRange pass; pass.end < std::ssize(samples); add_pass(set, pass)) {
     pass = {pass.end, pass.end + 1};
     while (pass.end < std::ssize(samples) && pass.size() < set.max_pass_sample_count &&
@@ -78,7 +81,11 @@ StencilSchedule::StencilSchedule(const StencilSet& set, IndexRange point_range)
                set.time.segments[samples[pass.begin].step]) {
       ++pass.end;
     }
+    reserve_planning_table(get_memory_bytes());
   }
+  samples.shrink_to_fit();
+  reads.shrink_to_fit();
+  read_samples.shrink_to_fit();
 }
 
 void StencilSchedule::add_pass(const StencilSet& set, IndexRange pass) {
@@ -111,7 +118,9 @@ void StencilSchedule::add_pass(const StencilSet& set, IndexRange pass) {
         read_samples.push_back(part.sample_index);
       }
       const std::int64_t entry_end = std::ssize(read_samples);
-      reads.push_back({bounds, {entry_end - std::ssize(read_parts), entry_end}, pass});
+      reads.push_back({NarrowRange(bounds.time), NarrowRange(bounds.lat), NarrowRange(bounds.lon),
+                       NarrowRange({entry_end - std::ssize(read_parts), entry_end}),
+                       NarrowRange(pass), static_cast<std::int32_t>(bounds.level_index)});
     }
   }
 }

@@ -26,16 +26,37 @@ struct StencilSchedule {
     std::int32_t step = 0;
   };
 
+  /// An IndexRange of half the size, since there can be several reads for each position.
+  class NarrowRange {
+   public:
+    explicit NarrowRange(IndexRange range)
+        : begin_(static_cast<std::int32_t>(range.begin)),
+          end_(static_cast<std::int32_t>(range.end)) {}
+    [[nodiscard]] IndexRange widen() const { return {begin_, end_}; }
+
+   private:
+    std::int32_t begin_;
+    std::int32_t end_;
+  };
+
   /// A region in one spatial chunk.
   struct Read {
-    Region region;
+    NarrowRange time;
+    NarrowRange lat;
+    NarrowRange lon;
     /// Its range of `read_samples`.
-    IndexRange entries;
+    NarrowRange entries;
     /// The range of `samples` that are complete after the last read with this range.
-    IndexRange pass;
+    NarrowRange pass;
+    std::int32_t level_index = 0;
   };
 
   StencilSchedule(const StencilSet& set, IndexRange point_range);
+
+  [[nodiscard]] std::size_t get_memory_bytes() const {
+    return std::span(samples).size_bytes() + std::span(reads).size_bytes() +
+           std::span(read_samples).size_bytes();
+  }
 
   IndexRange points;
   std::vector<Sample> samples;
