@@ -303,10 +303,11 @@ std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
         auxiliary_bytes + get_schema_bytes(input) + get_schema_bytes(output) +
         get_input_table_bytes(input.grid, output.grid) +
         kPlanBytesPerOutputAxisByte * (get_axis_bytes(output.grid, input.grid) - auxiliary_bytes);
-    // The stencils of positions first use the allowances for the query's and the axis's tables.
+    // The stencils of positions first use the allowance for the query's tables, and that of the
+    // axis less its values and their spare capacity.
     const std::size_t allowed_bytes =
         estimate_query_memory_bytes(plan.query_text) - plan.query_text.size() +
-        kPlanBytesPerOutputAxisByte * sizeof(double) * output.grid.lon->size();
+        (kPlanBytesPerOutputAxisByte - 2) * sizeof(double) * output.grid.lon->size();
     byte_count += std::max(get_stencil_table_bytes(*stage.plan), allowed_bytes) - allowed_bytes;
     if (has_geometry(input.grid) && stage.traits.is_cellwise && stage.traits.removes_cells) {
       byte_count += kMaskBytesPerRow * input.grid.lat->size();

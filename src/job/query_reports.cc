@@ -1,6 +1,7 @@
 #include "job/query_reports.h"
 
 #include <cmath>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <set>
@@ -79,9 +80,13 @@ ClusterCapacity estimate_cluster_capacity(const PlannedJob& job, std::int64_t ta
     return std::uniform_int_distribution<std::int64_t>(0, count - 1)(random);
   };
   std::set<TaskId> tasks;
+  // For a track, counting the tasks of a segment lists all its input regions.
+  std::map<std::int64_t, std::int64_t> task_counts;
   for (std::int64_t index = 0; index < kMaxSampleCount; ++index) {
     const std::int64_t segment_id = draw_index(job.get_segment_count());
-    tasks.insert({segment_id, draw_index(job.get_task_count(segment_id))});
+    std::int64_t& count = task_counts[segment_id];
+    count = count > 0 ? count : job.get_task_count(segment_id);
+    tasks.insert({segment_id, draw_index(count)});
   }
   for (const TaskId task : tasks) {
     const TaskLocation location = job.locate_task(task);
