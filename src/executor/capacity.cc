@@ -100,11 +100,17 @@ std::size_t get_geometry_bytes(const Grid& grid) {
   return has_geometry(grid) ? get_geometry(grid).get_bytes().size() : 0;
 }
 
+/// Returns the part of get_axis_bytes() that no description has.
+std::size_t get_pixel_index_bytes(const Grid& grid) {
+  return has_kind(*grid.lon, AxisKind::pixel) ? grid.lon->values.size() * sizeof(double) : 0;
+}
+
 /// Returns the part of get_axis_bytes() for which no filter keeps a table.
 std::size_t get_auxiliary_bytes(const Grid& grid, const Grid& other_grid) {
   return grid.lon == other_grid.lon
              ? 0
-             : grid.lon->auxiliary_coordinates.size() * grid.lon->values.size() * sizeof(double);
+             : get_pixel_index_bytes(grid) + grid.lon->auxiliary_coordinates.size() *
+                                                 grid.lon->values.size() * sizeof(double);
 }
 
 /// Covers the tables that a filter keeps for the axes of `input` that it changes.
@@ -121,7 +127,8 @@ std::size_t get_input_table_bytes(const Grid& input, Grid output) {
 
 /// Covers a description of the grid and variables of `source`, a Schema or a Dataset.
 std::size_t get_description_bytes(const auto& source) {
-  std::size_t byte_count = kDescribedAxisCopyCount * get_axis_bytes(source.grid);
+  std::size_t byte_count =
+      kDescribedAxisCopyCount * (get_axis_bytes(source.grid) - get_pixel_index_bytes(source.grid));
   for (const Axis* axis : list_axes(source.grid)) {
     byte_count += get_attribute_bytes(axis->attributes, kDocumentCosts);
   }

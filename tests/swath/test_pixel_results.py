@@ -26,10 +26,10 @@ def assert_pixels_equal(result, pixels):
 
 
 def test_result_lists_pixels_in_the_order_of_their_granules(cluster, orbits):
-    result = cluster.query({"dataset": orbits.name, "dtype": "float32", "box": {"lat": [-30, 40]}})
+    result = cluster.query({"dataset": orbits.name, "dtype": "float32"})
     assert set(result.sst.coords) == {"time", "lat", "lon"}
     assert "pixel_counts" not in result.attrs["nearcut_query"]
-    assert_pixels_equal(result, select_pixels(orbits.pixels, abs(orbits.pixels["lat"] - 5) <= 35))
+    assert_pixels_equal(result, orbits.pixels)
 
 
 def test_result_has_the_pixels_that_the_box_and_the_masks_keep(cluster, orbits):

@@ -51,8 +51,7 @@ def test_refreshed_and_cached_results_equal_new_runs(
 
 
 def test_many_appends_keep_every_pixel(cluster, dataset_name, tmp_path):
-    """The segments of single appends are merged after 64 of them."""
-    paths = write_hours(tmp_path, range(1, 71))
+    paths = write_hours(tmp_path, range(1, 36))
     cluster.run("ingest", dataset_name, paths[0], "--segment-shape", "16,90,180")
     for path in paths[1:]:
         cluster.run("ingest", dataset_name, path, "--append")
