@@ -61,11 +61,12 @@ int count_segments(Vector3 start, Vector3 end, double lon_difference) {
   }
   const double squared_radius =
       std::min(start.x * start.x + start.y * start.y, end.x * end.x + end.y * end.y);
-  const double squared_angle = compute_squared_distance(start, end) / squared_radius;
-  if (!(squared_angle > kMaxSegmentAngle * kMaxSegmentAngle)) {
+  const double squared_length = compute_squared_distance(start, end);
+  if (!(squared_length > kMaxSegmentAngle * kMaxSegmentAngle * squared_radius)) {
     return 1;
   }
-  const double count = 2 * std::ceil(std::sqrt(squared_angle) / (2 * kMaxSegmentAngle));
+  const double count =
+      2 * std::ceil(std::sqrt(squared_length / squared_radius) / (2 * kMaxSegmentAngle));
   return static_cast<int>(std::min(count, kMaxSegmentCount));
 }
 

@@ -74,10 +74,15 @@ using Quadrilateral = std::array<Vector3, 4>;
 
 /// In steradians, with the sign of compute_orientation().
 [[nodiscard]] inline double compute_triangle_area(Vector3 first, Vector3 second, Vector3 third) {
-  return 2 * compute_arctangent(compute_orientation(first, second, third),
-                                1 + compute_dot_product(first, second) +
-                                    compute_dot_product(second, third) +
-                                    compute_dot_product(third, first));
+  const double height = compute_orientation(first, second, third);
+  const double width = 1 + compute_dot_product(first, second) + compute_dot_product(second, third) +
+                       compute_dot_product(third, first);
+  // Three terms of the series are exact for triangles of up to 80,000 km2.
+  if (std::abs(height) < 1e-3 * width) {
+    const double tangent = height / width;
+    return 2 * tangent * (1 - tangent * tangent * (1.0 / 3 - tangent * tangent / 5));
+  }
+  return 2 * compute_arctangent(height, width);
 }
 
 [[nodiscard]] inline double compute_signed_area(const Quadrilateral& corners) {

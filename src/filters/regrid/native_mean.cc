@@ -14,8 +14,6 @@
 namespace nearcut {
 namespace {
 
-/// A region has room for this many times the taps of an average region of its size.
-constexpr double kTapCapacityFactor = 2;
 constexpr double kMaxTapsPerTargetCell = 1 << 20;
 
 struct NativeTap {
@@ -26,19 +24,17 @@ struct NativeTap {
   double weight = 0;
 };
 
-struct WeightedSum {
-  double sum = 0;
-  double weight = 0;
-};
+/// A sum of values and the sum of their weights, which one instruction updates.
+using WeightedSum = double __attribute__((vector_size(2 * sizeof(double))));
 
 struct MeanSettings {
   NativeRegrid regrid;
   OverlapTarget target;
   std::size_t variable_count = 0;
   double min_valid_fraction = 0;
-  /// Estimates for the whole target.
+  /// An estimate for the whole target.
   double tap_count = 0;
-  double covered_cell_count = 0;
+  double target_cell_count = 0;
 
   [[nodiscard]] Region find_source_region(const Region& region) const {
     return regrid.find_source_region(region, [&](const TileWindow& window) {
@@ -57,9 +53,10 @@ class TapTable {
     region_ = region;
     const std::int64_t source_width = settings_.regrid.source.lon->size();
     const auto cell_count = static_cast<double>(region.lat.size() * region.lon.size());
-    const double expected_count = std::min(
-        {settings_.tap_count, kMaxTapsPerTargetCell * cell_count,
-         kTapCapacityFactor * settings_.tap_count * cell_count / settings_.covered_cell_count});
+    // A small region has room for twice its share of the taps. Each bisection must save memory.
+    const double share = cell_count / settings_.target_cell_count;
+    const double expected_count =
+        std::min(settings_.tap_count * 2 * share / (1 + share), kMaxTapsPerTargetCell * cell_count);
     const double row_bound = 8 * static_cast<double>(source_width) + 2 * cell_count;
     const auto capacity = static_cast<std::size_t>(std::max(expected_count, row_bound));
     taps_ = arena.allocate_array<NativeTap>(capacity);
@@ -216,13 +213,15 @@ class NativeMeanFilter final : public Filter {
     const std::size_t sum_count = settings_.variable_count * get_cell_count();
     sums_ = arena.allocate_array<WeightedSum>(sum_count);
     valid_areas_ = arena.allocate_array<double>(settings_.min_valid_fraction > 0 ? sum_count : 0);
-    row_values_ = arena.allocate_array<double>(get_row_stride(settings_.regrid.source.lon->size()));
+    const std::int64_t stride = get_row_stride(settings_.regrid.source.lon->size());
+    row_values_ = arena.allocate_array<double>(stride);
+    row_samples_ = arena.allocate_array<WeightedSum>(stride);
     output_buffer_.allocate_rows(region_, arena);
   }
 
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
     if (input.lat.begin == table_.get_source_region().lat.begin) {
-      std::ranges::fill(sums_, WeightedSum());
+      std::ranges::fill(sums_, WeightedSum{0, 0});
       std::ranges::fill(valid_areas_, 0);
     }
     for (std::int64_t row = input.lat.begin; row < input.lat.end; ++row) {
@@ -247,21 +246,21 @@ class NativeMeanFilter final : public Filter {
 
   Status add_row(const Buffer& input, std::size_t variable_index, std::int64_t row) {
     const Column column = get_buffer_row(input, variable_index, row);
-    unpack_column(column, row_values_.first(input.get_row_stride()));
-    const double* values = row_values_.data();
-    WeightedSum* sums = &sums_[variable_index * get_cell_count()];
+    // A missing cell adds zeros, because a branch on its validity would often be mispredicted.
+    unpack_column_with_fill(column, 0, row_values_.first(input.get_row_stride()));
+    WeightedSum* __restrict samples = row_samples_.data();
+    for (std::int64_t offset = 0; offset < input.lon.size(); ++offset) {
+      samples[offset] =
+          WeightedSum{row_values_[offset], get_bit(column.validity, offset) ? 1.0 : 0.0};
+    }
+    WeightedSum* __restrict sums = &sums_[variable_index * get_cell_count()];
     return table_.visit_row(row, [&](std::span<const NativeTap> taps, const double* plane_areas) {
       for (const auto [source, target, weight] : taps) {
-        if (get_bit(column.validity, source)) {
-          sums[target].sum += weight * values[source];
-          sums[target].weight += weight;
-        }
+        sums[target] += weight * samples[source];
       }
       for (std::size_t index = 0; plane_areas != nullptr && index < taps.size(); ++index) {
-        if (get_bit(column.validity, taps[index].source_offset)) {
-          valid_areas_[variable_index * get_cell_count() + taps[index].target_offset] +=
-              plane_areas[index];
-        }
+        valid_areas_[variable_index * get_cell_count() + taps[index].target_offset] +=
+            plane_areas[index] * samples[taps[index].source_offset][1];
       }
     });
   }
@@ -281,16 +280,21 @@ class NativeMeanFilter final : public Filter {
     const std::int64_t width = region_.lon.size();
     const std::size_t first = variable_index * get_cell_count() + (row - region_.lat.begin) * width;
     const MutableColumn means = output_buffer_.get_next_row(variable_index);
-    std::fill_n(means.validity, get_row_word_count(width), 0);
-    for (std::int64_t offset = 0; offset < width; ++offset) {
-      const auto [sum, weight] = sums_[first + offset];
-      const bool is_valid =
-          weight > 0 &&
-          (valid_areas_.empty() ||
-           has_valid_fraction(valid_areas_[first + offset], row,
-                              wrap_index(region_.lon.begin + offset, target.lon->size())));
-      static_cast<double*>(means.values)[offset] = is_valid ? sum / weight : 0;
-      set_bit_if(is_valid, means.validity, offset);
+    const WeightedSum* __restrict sums = &sums_[first];
+    auto* __restrict values = static_cast<double*>(means.values);
+    for (std::int64_t begin = 0; begin < width; begin += kCellsPerValidityWord) {
+      const std::int64_t end = std::min(begin + kCellsPerValidityWord, width);
+      std::uint64_t word = 0;
+      for (std::int64_t offset = begin; offset < end; ++offset) {
+        values[offset] = sums[offset][0] / sums[offset][1];
+        word |= std::uint64_t{sums[offset][1] > 0} << (offset - begin);
+      }
+      for (std::int64_t offset = begin; offset < end && !valid_areas_.empty(); ++offset) {
+        const std::int64_t column = wrap_index(region_.lon.begin + offset, target.lon->size());
+        word &= ~(std::uint64_t{!has_valid_fraction(valid_areas_[first + offset], row, column)}
+                  << (offset - begin));
+      }
+      means.validity[begin / kCellsPerValidityWord] = word;
     }
     if (!has_coverage_) {
       return;
@@ -302,8 +306,7 @@ class NativeMeanFilter final : public Filter {
     for (std::int64_t offset = 0; offset < width; ++offset) {
       const std::int64_t column = wrap_index(region_.lon.begin + offset, target.lon->size());
       static_cast<double*>(coverages.values)[offset] =
-          sums_[first + offset].weight /
-          (row_factor * compute_column_area_factor(*target.lon, column));
+          sums[offset][1] / (row_factor * compute_column_area_factor(*target.lon, column));
     }
   }
 
@@ -316,6 +319,7 @@ class NativeMeanFilter final : public Filter {
   std::span<WeightedSum> sums_;
   std::span<double> valid_areas_;
   std::span<double> row_values_;
+  std::span<WeightedSum> row_samples_;
 };
 
 class NativeMeanPlan final : public FilterPlan {

@@ -1,7 +1,7 @@
 // The nearest-neighbour regrid of a native grid.
 
 #include <algorithm>
-#include <cstring>
+#include <numeric>
 
 #include "filters/common/columns.h"
 #include "filters/geometry/cell_search.h"
@@ -15,6 +15,13 @@ Region find_search_region(const NativeRegrid& regrid, const Region& region) {
       region, [&](const TileWindow& window) { return get_search_extent(regrid.source, window); });
 }
 
+/// An output cell and its source.
+struct CellCopy {
+  std::int32_t row = 0;
+  std::int32_t column = 0;
+  std::uint32_t target = 0;
+};
+
 class NativeNearestFilter final : public Filter {
  public:
   NativeNearestFilter(const Schema& output_schema, const NativeRegrid& regrid)
@@ -24,7 +31,8 @@ class NativeNearestFilter final : public Filter {
     region_ = output_region;
     const std::int64_t cell_count = region_.lat.size() * get_stride();
     cells_ = arena.allocate_array<NearestCell>(cell_count);
-    order_ = arena.allocate_array<std::uint32_t>(cell_count);
+    copies_ = arena.allocate_array<CellCopy>(cell_count);
+    row_ends_ = arena.allocate_array<std::uint32_t>(regrid_.source.lat->size() + 1);
     directions_ = arena.allocate_array<Vector3>(region_.lon.size());
     search_ = arena.allocate_array<TileSearch>(1).data();
     for (std::size_t index = 0; index < planes_.size(); ++index) {
@@ -46,29 +54,20 @@ class NativeNearestFilter final : public Filter {
                     search_tile(window, extent);
                   }
                 });
-    found_count_ = 0;
-    for (std::uint32_t cell = 0; cell < cells_.size(); ++cell) {
-      order_[found_count_] = cell;
-      found_count_ += cells_[cell].is_found ? 1 : 0;
-    }
-    std::ranges::sort(order_.first(found_count_), {},
-                      [&](std::uint32_t cell) { return std::pair(cells_[cell].row, cell); });
+    sort_copies();
     return {};
   }
 
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
-    const std::span<const std::uint32_t> found = order_.first(found_count_);
-    const auto find_row = [&](std::int64_t row) {
-      return std::ranges::partition_point(
-          found, [&](std::uint32_t cell) { return cells_[cell].row < row; });
-    };
-    const std::span targets(find_row(input.lat.begin), find_row(input.lat.end));
+    const std::span<const CellCopy> copies(
+        copies_.begin() + (input.lat.begin == 0 ? 0 : row_ends_[input.lat.begin - 1]),
+        copies_.begin() + row_ends_[input.lat.end - 1]);
     for (std::size_t index = 0; index < planes_.size(); ++index) {
       if (input.lat.begin == source_region_.lat.begin) {
         std::fill_n(planes_[index].validity, cells_.size() / kCellsPerValidityWord, 0);
       }
       visit_data_type(input.columns[index].type,
-                      [&]<typename T>(T) { copy_cells<T>(input, index, targets); });
+                      [&]<typename T>(T) { copy_cells<T>(input, index, copies); });
     }
     if (input.lat.end < source_region_.lat.end) {
       return {};
@@ -93,6 +92,20 @@ class NativeNearestFilter final : public Filter {
 
   std::int64_t get_column(std::int64_t offset) const {
     return wrap_index(region_.lon.begin + offset, regrid_.target.lon->size());
+  }
+
+  /// A counting sort by source row.
+  void sort_copies() {
+    std::ranges::fill(row_ends_, 0);
+    for (const NearestCell& cell : cells_) {
+      row_ends_[cell.row + 1] += cell.is_found ? 1 : 0;
+    }
+    std::partial_sum(row_ends_.begin(), row_ends_.end(), row_ends_.begin());
+    for (std::uint32_t target = 0; target < cells_.size(); ++target) {
+      if (const NearestCell& cell = cells_[target]; cell.is_found) {
+        copies_[row_ends_[cell.row]++] = {cell.row, cell.column, target};
+      }
+    }
   }
 
   void search_tile(const TileWindow& window, const GeographicExtent& extent) {
@@ -125,16 +138,15 @@ class NativeNearestFilter final : public Filter {
 
   template <typename T>
   void copy_cells(const Buffer& input, std::size_t variable_index,
-                  std::span<const std::uint32_t> targets) {
-    const Column& column = input.columns[variable_index];
+                  std::span<const CellCopy> copies) {
+    const Column column = input.columns[variable_index];
     const MutableColumn plane = planes_[variable_index];
-    const std::int64_t input_stride = input.get_row_stride();
-    for (const std::uint32_t target : targets) {
-      const NearestCell& cell = cells_[target];
-      const std::int64_t source =
-          (cell.row - input.lat.begin) * input_stride + cell.column - input.lon.begin;
-      static_cast<T*>(plane.values)[target] = static_cast<const T*>(column.values)[source];
-      set_bit_if(get_bit(column.validity, source), plane.validity, target);
+    const std::int64_t stride = input.get_row_stride();
+    const std::int64_t origin = input.lat.begin * stride + input.lon.begin;
+    for (const CellCopy copy : copies) {
+      const std::int64_t source = copy.row * stride + copy.column - origin;
+      static_cast<T*>(plane.values)[copy.target] = static_cast<const T*>(column.values)[source];
+      set_bit_if(get_bit(column.validity, source), plane.validity, copy.target);
     }
   }
 
@@ -144,9 +156,9 @@ class NativeNearestFilter final : public Filter {
   Region source_region_;
   /// For each cell of the output region, row padding included.
   std::span<NearestCell> cells_;
-  /// The first `found_count_` index those of `cells_` that are found, by their source row.
-  std::span<std::uint32_t> order_;
-  std::size_t found_count_ = 0;
+  /// Those of input row i end at `row_ends_[i]`.
+  std::span<CellCopy> copies_;
+  std::span<std::uint32_t> row_ends_;
   /// The point on the equator at the longitude of each output column.
   std::span<Vector3> directions_;
   TileSearch* search_ = nullptr;
