@@ -4,6 +4,7 @@ import contextlib
 import copy
 import json
 import uuid
+import zlib
 from pathlib import Path
 
 import xarray as xr
@@ -26,6 +27,22 @@ def show_job(cluster, job_id):
     """Waits until a gateway answers."""
     command = ("job", "show", job_id, "--json")
     return json.loads(wait_until(lambda: cluster.run(*command, check=False).stdout, "it is shown"))
+
+
+def find_gateway(cluster, job_id):
+    """A detached job that completed while the test was stalled has none, so any node serves."""
+
+    def find_started_job():
+        job = show_job(cluster, job_id)
+        return job if job.get("gateway") or job["state"] == "completed" else None
+
+    node_id = wait_until(find_started_job, "the job has started")["gateway"]
+    nodes = cluster.get_nodes("compute")
+    return next((node for node in nodes if node["id"] == node_id), nodes[0])
+
+
+def get_digest(buffer):
+    return buffer.segment_id, buffer.sequence_number, zlib.crc32(buffer.data)
 
 
 def list_jobs(cluster):

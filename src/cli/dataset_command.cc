@@ -58,6 +58,11 @@ void print_dataset(const Json& dataset) {
   for (const auto& [key, value] : swath.items()) {
     rows.push_back({"swath " + key, format_value(value)});
   }
+  if (const Json geometry = dataset.value("geometry", Json()); !geometry.is_null()) {
+    const Json& mapping = geometry.at("grid_mapping");
+    rows.push_back({"grid", mapping.empty() ? "curvilinear"
+                                            : mapping.value("grid_mapping_name", "projected")});
+  }
   const Json axes = swath.empty() ? dataset.at("axes") : Json::object();
   for (const auto& [name, axis] : axes.items()) {
     rows.push_back({"axis " + name,

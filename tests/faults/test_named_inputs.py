@@ -2,17 +2,17 @@
 
 import contextlib
 import itertools
-import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import nearcut
 from bench.common import generate_dataset
-from harness.cluster import start_cluster, wait_until
+from harness.cluster import start_cluster
 from harness.testing.detached_jobs import (
     assert_same_result,
-    show_job,
+    find_gateway,
+    get_digest,
     submit_job,
     write_query,
     write_result,
@@ -51,27 +51,11 @@ def cluster(slow_cluster):
     return slow_cluster
 
 
-def get_digest(buffer):
-    return buffer.segment_id, buffer.sequence_number, zlib.crc32(buffer.data)
-
-
 @pytest.fixture(scope="module")
 def expected_digests(slow_cluster):
     query = nearcut.connect(slow_cluster.config_path).query(QUERY)
     assert [entry["mode"] for entry in query.explain()["inputs"]] == ["broadcast", "in_tasks"]
     return sorted(map(get_digest, query.stream(connections=1)))
-
-
-def find_gateway(cluster, job_id):
-    """A detached job that completed while the test was stalled has none, so any node serves."""
-
-    def find_started_job():
-        job = show_job(cluster, job_id)
-        return job if job.get("gateway") or job["state"] == "completed" else None
-
-    node_id = wait_until(find_started_job, "the job has started")["gateway"]
-    nodes = cluster.get_nodes("compute")
-    return next((node for node in nodes if node["id"] == node_id), nodes[0])
 
 
 @pytest.mark.parametrize("connection_count", [1, 3])

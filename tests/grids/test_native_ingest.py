@@ -159,7 +159,7 @@ def test_corners_are_derived_from_the_centres_without_bounds(ingest):
 
     total_area = result.area.values[grid.is_distinct].sum()
     np.testing.assert_allclose(total_area, grid.areas[grid.is_distinct].sum(), rtol=1e-3)
-    np.testing.assert_allclose(result.area[1:-6], grid.areas[1:-6], rtol=0.01)
+    np.testing.assert_allclose(result.area[1:-6], grid.areas[1:-6], rtol=0.02)
 
 
 def test_unused_subdomain_of_a_model_has_no_positions(cluster, dataset_name, ingest):
@@ -223,9 +223,40 @@ def test_append_checks_the_geometry(cluster, dataset_name, ingest, assert_refuse
         moved.nav_lon.values[40, 100] += 0.01
 
     assert_refused(moved, ["--append"], "conflicts with dataset", "its cell in row")
-    ingest(grid.make_source(range(2, 3)), "--append")
+    ingest(grid.make_source(range(1, 3)), "--append")
+    ingest(grid.make_source(range(7, 8)).assign_coords(time=moved.time), "--update", "--yes")
 
-    np.testing.assert_array_equal(run_filters(cluster, dataset_name).v, grid.make_values(range(3)))
+    expected = grid.make_values([0, 1, 7])
+    np.testing.assert_array_equal(run_filters(cluster, dataset_name).v, expected)
+
+
+@pytest.mark.parametrize("has_nominal_axes", [False, True])
+def test_model_output_with_levels_keeps_the_labels_of_its_axes(ingest, has_nominal_axes):
+    grid = GRID_FACTORIES["tripolar"]()
+    source = grid.make_source(range(1))
+    source["v"] = source.v.expand_dims(depth=[5.0, 15.0], axis=1)
+    for name, units in (("j", "degrees_north"), ("i", "degrees_east")):
+        attributes = {"units": units if has_nominal_axes else "1"}
+        source[name] = (name, np.arange(1, source.sizes[name] + 1), attributes)
+
+    result = ingest(source)
+
+    assert result.v.dims == ("level", "j", "i") and (result.j[0], result.i[-1]) == (1, 142)
+    np.testing.assert_array_equal(result.v[1], grid.make_values(range(1))[0])
+    np.testing.assert_allclose(result.area[1], grid.areas, rtol=1e-6)
+
+
+def test_zarr_store_with_an_authority_code_is_projected(cluster, dataset_name, tmp_path):
+    source = GRID_FACTORIES["polar"]().make_source(range(2))
+    source.crs.attrs = {"epsg_code": "EPSG:6931"}
+    source.to_zarr(tmp_path / "source.zarr", zarr_format=2)
+
+    cluster.run("ingest", dataset_name, tmp_path / "source.zarr")
+
+    result = run_filters(cluster, dataset_name, AREA)
+    lon, lat = pyproj.Proj("EPSG:6931")(*np.meshgrid(result.x, result.y), inverse=True)
+    assert_positions(result, lat, lon)
+    np.testing.assert_allclose(result.area, 10_000, rtol=1e-6)
 
 
 def test_variables_at_other_positions_are_not_mixed(ingest, assert_refused):

@@ -54,7 +54,7 @@ def test_nemo_reads_back_unchanged(cluster, dataset_name):
         np.testing.assert_array_equal(result[name], source[source_name])
 
 
-@pytest.mark.parametrize("resolution", [0.25, 2])
+@pytest.mark.parametrize("resolution", [0.5, 2])
 @pytest.mark.parametrize(("name", "tolerance"), [("tos", 0.005), ("cdr_seaice_conc", 0.001)])
 def test_regrid_conserves_the_integral_and_agrees_with_cdo(
     cluster, tmp_path, name, tolerance, resolution

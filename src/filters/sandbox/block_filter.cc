@@ -165,8 +165,9 @@ class BlockFilter final : public Filter {
     for (std::int64_t index = range.begin - manifest_.halo; index < range.end + manifest_.halo;
          ++index) {
       const std::int64_t wrapped_index = wrap_index(index, axis.size());
-      first_cell[index - range.begin] =
-          axis.is_periodic || index == wrapped_index ? axis.values[wrapped_index] : kNan;
+      // The rows and columns of a native grid have no latitude or longitude.
+      const bool has_coordinate = (axis.is_periodic || index == wrapped_index) && !axis.geometry;
+      first_cell[index - range.begin] = has_coordinate ? axis.values[wrapped_index] : kNan;
     }
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "filters/common/axis_mapping.h"
+#include "filters/common/deterministic_math.h"
 #include "filters/common/output_buffer.h"
 #include "filters/sandbox/copy_kernels.h"
 #include "filters/sandbox/sandboxed_plan.h"
@@ -234,9 +235,11 @@ class SeriesFilter final : public Filter {
         }
         for (std::int64_t cell = x; cell < std::min(x + kBlockWidth, region_.lon.size()); ++cell) {
           values_[batch_.latitude_offset + layout_.row_count] =
-              grid.lat->values[region_.lat.begin + row];
+              has_geometry(grid) ? kNan : grid.lat->values[region_.lat.begin + row];
           values_[batch_.longitude_offset + layout_.row_count++] =
-              grid.lon->values[wrap_index(region_.lon.begin + cell, grid.lon->size())];
+              has_geometry(grid)
+                  ? kNan
+                  : grid.lon->values[wrap_index(region_.lon.begin + cell, grid.lon->size())];
         }
       }
     }

@@ -248,11 +248,12 @@ tl::unexpected<Error> make_missing_grid_error(const ArraySource& source) {
   for (const SourceArray& array : source.arrays) {
     if (std::ranges::count_if(array.shape, [](std::int64_t size) { return size > 1; }) > 2 &&
         classify_coordinate(array) == AxisRole::lat) {
-      return make_error(ErrorCode::invalid_argument,
-                        "latitude {} has more than two dimensions, as on a grid of several tiles, "
-                        "whose cells form no single rectangle; ingest each tile as a dataset, or "
-                        "regrid the file first",
-                        format_array(array));
+      return make_error(
+          ErrorCode::invalid_argument,
+          "latitude {} has more than two dimensions, as on a grid of several tiles or "
+          "a moving one, whose cells form no single rectangle; ingest each tile as a "
+          "dataset, or regrid the file first",
+          format_array(array));
     }
     descriptions.push_back(format_array(array));
   }
@@ -439,18 +440,20 @@ Result<GriddedArrays> select_gridded_arrays(const ArraySource& source, const CfO
   if (!has_ordinary_array) {
     return select_grid(source, options, has_native_array());
   }
-  NEARCUT_ASSIGN_OR_RETURN(GriddedArrays gridded,
-                           select_grid(source, options, /*is_native=*/false));
-  if (std::ranges::any_of(gridded.arrays, [&](const GriddedArray& field) {
-        return is_rotated_latitude(source, *field.array, *gridded.dimensions.lat.coordinate);
+  // The corners of a curvilinear grid with nominal axes look like a field with four levels.
+  Result<GriddedArrays> gridded = select_grid(source, options, /*is_native=*/false);
+  if (gridded && std::ranges::any_of(gridded->arrays, [&](const GriddedArray& field) {
+        return is_rotated_latitude(source, *field.array, *gridded->dimensions.lat.coordinate);
       })) {
     return select_grid(source, options, /*is_native=*/true);
   }
-  const Status status = check_grid_is_rectilinear(source, gridded);
+  const Status status =
+      gridded.and_then(std::bind_front(check_grid_is_rectilinear, std::cref(source)));
   if (!status && has_native_array()) {
     return select_grid(source, options, /*is_native=*/true);
   }
-  return status.map([&] { return std::move(gridded); });
+  NEARCUT_RETURN_IF_ERROR(status);
+  return gridded;
 }
 
 bool is_coordinate_of_kind(const SourceArray& array, AxisKind kind) {

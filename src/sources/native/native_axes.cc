@@ -220,6 +220,13 @@ NativeArrays collect_native_arrays(const ArraySource& source, const SourceArray&
   const SourceArray* lat = find_positions(source, field, AxisKind::lat);
   const SourceArray* lon = find_positions(source, field, AxisKind::lon);
   if (lat != nullptr && lon != nullptr) {
+    for (std::size_t index = 0; index < indices.size(); ++index) {
+      const SourceArray* labels = source.find_array(arrays.dimensions[index]);
+      if (!arrays.coordinates[index] && labels != nullptr &&
+          labels->shape == ArrayIndices{field.shape[indices[index]]}) {
+        arrays.coordinates[index] = *labels;
+      }
+    }
     arrays.lat = *lat;
     arrays.lon = *lon;
     arrays.lat_bounds = copy_array(find_referenced_array(source, *lat, "bounds"));
