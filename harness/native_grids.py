@@ -1,5 +1,6 @@
 """Generates sources on projected, rotated and curvilinear grids, with independent references."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -51,7 +52,7 @@ class NativeGrid:
     # Converts the order of results to that of the file.
     row_step: int = 1
 
-    def make_values(self, days: range) -> np.ndarray:
+    def make_values(self, days: Iterable[int]) -> np.ndarray:
         """Returns decoded values that are smooth plus noise, and a fifth missing."""
         steps = []
         for day in days:
@@ -63,8 +64,10 @@ class NativeGrid:
         return np.array(steps)
 
     def make_source(self, days: range) -> xr.Dataset:
-        values = self.make_values(days)[:, :: self.row_step]
-        stored = np.where(np.isnan(values), FILL_VALUE, np.round(values * 100)).astype(np.int16)
+        stored = np.empty((len(days), *self.lat.shape), np.int16)
+        for step, day in zip(stored, days, strict=True):
+            values = self.make_values([day])[0, :: self.row_step]
+            step[...] = np.where(np.isnan(values), FILL_VALUE, np.round(values * 100))
         attributes = {"scale_factor": 0.01, "_FillValue": FILL_VALUE, "units": "m"}
         return self.coordinates.assign(
             v=(("time", *self.dimensions), stored, attributes | self.attributes),
@@ -92,6 +95,18 @@ def compute_corner_areas(lat_bounds: np.ndarray, lon_bounds: np.ndarray) -> np.n
     return np.reshape(areas, lat_bounds.shape[:2])
 
 
+def format_cdo_grid(target: xr.Dataset) -> str:
+    """Describes the latitude-longitude grid of a result."""
+    lines = ["gridtype = lonlat"]
+    for letter, axis in (("x", "lon"), ("y", "lat")):
+        lines += [
+            f"{letter}size = {target.sizes[axis]}",
+            f"{letter}vals = {' '.join(map(str, target[axis].values))}",
+            f"{letter}bounds = {' '.join(map(str, target[f'{axis}_bnds'].values.ravel()))}",
+        ]
+    return "\n".join(lines) + "\n"
+
+
 def make_projected_grid(
     mapping: dict[str, Any], shape: tuple[int, int], spacing: float, units: str = "m"
 ) -> NativeGrid:
@@ -99,12 +114,13 @@ def make_projected_grid(
     y, x = ((np.arange(size) - (size - 1) / 2) * spacing for size in shape)
     projection = pyproj.Proj(pyproj.CRS.from_cf(mapping))
     scale = {"m": 1, "km": 1000}[units]
-    lon, lat = projection(*np.meshgrid(x * scale, y * scale), inverse=True)
+    eastings, northings = np.meshgrid(x * scale, y * scale)
+    lon, lat = projection(eastings, northings, inverse=True)
     inverse_scales = []
     # Gauss's rule with two points on each axis.
-    for offset in np.array([[-1, -1], [-1, 1], [1, -1], [1, 1]]) * spacing / np.sqrt(12):
-        points = np.meshgrid((x + offset[0]) * scale, (y + offset[1]) * scale)
-        factors = projection.get_factors(*projection(*points, inverse=True))
+    for east, north in np.array([[-1, -1], [-1, 1], [1, -1], [1, 1]]) * spacing / np.sqrt(12):
+        point = projection(eastings + east * scale, northings + north * scale, inverse=True)
+        factors = projection.get_factors(*point)
         inverse_scales.append(1 / factors.areal_scale)
     areas = np.mean(inverse_scales, axis=0) * (spacing * scale / 1000) ** 2
     coordinates = xr.Dataset(
@@ -162,7 +178,9 @@ def make_tripolar_grid(shape: tuple[int, int] = (80, 142), has_areas: bool = Tru
     """
     rows, columns = np.arange(shape[0]), np.arange(shape[1])
     lat, lon = locate_tripolar_points(rows, columns, shape)
-    vertices = locate_tripolar_points(*(np.arange(size + 1) - 0.5 for size in shape), shape)
+    vertices = locate_tripolar_points(
+        np.arange(shape[0] + 1) - 0.5, np.arange(shape[1] + 1) - 0.5, shape
+    )
     lat_bounds, lon_bounds = map(gather_corners, vertices)
     origins = np.arange(lat.size).reshape(shape)
     origins[-1] = origins[-3, ::-1]

@@ -5,7 +5,7 @@ import subprocess
 import numpy as np
 import xarray as xr
 
-from harness.native_grids import EARTH_RADIUS_KILOMETRES
+from harness.native_grids import EARTH_RADIUS_KILOMETRES, format_cdo_grid
 
 SMALL_SEGMENTS = ("--segment-shape", "2,48,50")
 
@@ -23,14 +23,7 @@ def compute_regular_areas(result):
 def remap_with_cdo(operator, source_path, name, target, directory):
     """Returns variable `name` on the grid of the result `target`."""
     grid_path, output_path = directory / "grid.txt", directory / "remapped.nc"
-    lines = ["gridtype = lonlat"]
-    for letter, axis in (("x", "lon"), ("y", "lat")):
-        lines += [
-            f"{letter}size = {target.sizes[axis]}",
-            f"{letter}vals = {' '.join(map(str, target[axis].values))}",
-            f"{letter}bounds = {' '.join(map(str, target[f'{axis}_bnds'].values.ravel()))}",
-        ]
-    grid_path.write_text("\n".join(lines) + "\n")
+    grid_path.write_text(format_cdo_grid(target))
     command = ["cdo", "-s", "-b", "F64", f"{operator},{grid_path}", f"-selname,{name}"]
     subprocess.run([*command, source_path, output_path], check=True, capture_output=True)
     return xr.load_dataset(output_path, decode_times=False)[name].values
