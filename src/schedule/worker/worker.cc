@@ -381,7 +381,6 @@ void Worker::close_segment(WorkerJob& job, std::int64_t segment_id) {
   if (const auto entry = job.segments.find(segment_id); entry != job.segments.end()) {
     const Subtree root{segment_id, 0, entry->second.tree.get_task_count()};
     if (SharedBlock partial = Combiner::find_partial(job, root)) {
-      checkpoint_writer_.cache_root(job, root, partial);
       checkpoints_.save_closed_root(job, root, std::move(partial), entry->second.slot_bytes);
     }
   }
@@ -483,6 +482,11 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
 
 void Worker::start_execution(const JobPointer& job, const wire::StartExecution& command) {
   const Subtree subtree = decode_subtree(command.subtree());
+  if (command.input() == static_cast<unsigned>(WorkInput::root_partial)) {
+    if (const SharedBlock root = Combiner::find_partial(*job, subtree)) {
+      checkpoint_writer_.cache_root(*job, subtree, root);
+    }
+  }
   if (command.action() == wire::StartExecution::SAVE_PARTIAL) {
     checkpoints_.start_execution(*job, command.execution_id(), subtree);
   } else if (command.action() == wire::StartExecution::SEND_PARTIAL &&
