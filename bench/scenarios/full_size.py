@@ -236,6 +236,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--native-client", type=Path, help="the built target `stream_benchmark`")
     parser.add_argument("--days", type=int, default=512, help="of the local dataset")
     parser.add_argument("--resolution", type=float, default=0.05, help="of the local dataset")
+    parser.add_argument("--segment-shape", help="of the local dataset, as TIME,LAT,LON")
     parser.add_argument("--storage", type=int, default=8, help="the local storage nodes")
     parser.add_argument("--directory", type=Path, help="keeps the local cluster and its data")
     parser.add_argument(
@@ -265,7 +266,9 @@ def start_local_cluster(arguments: argparse.Namespace, stack: contextlib.ExitSta
         start_cluster(arguments.storage, 3, "1GiB", kept_directory=arguments.directory)
     )
     if not list_shard_files(cluster):
-        generate_dataset(cluster, arguments.days, arguments.seed, arguments.resolution)
+        generate_dataset(
+            cluster, arguments.days, arguments.seed, arguments.resolution, arguments.segment_shape
+        )
     if arguments.disk_mib_per_second:
         disks = stack.enter_context(limit_storage_nodes(cluster, LOCAL_HOST_MEMORY_BYTES))
         disks.set_limits(arguments.disk_mib_per_second * 2**20, HARD_DISK_OPERATIONS_PER_SECOND)
