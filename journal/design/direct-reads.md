@@ -95,3 +95,14 @@ Requests for pages of 4 KiB end at 1 MB, so fewer would need an upper layer that
 
 One-core machines, real hard disks, and a host whose memory is too fragmented for huge pages. If a run at full size still shows requests under 1 MB on generated data, or
 over a third of the time in the kernel, check the last one first: the prototype does not depend on huge pages for its request size.
+
+## The first query after the ingest
+
+At full size it took 19.6 s instead of 10.4. For 11 s, each node read 265 MiB/s with 47% of its time in the kernel, and then it approached the usual 550 MiB/s and 25%. User time per byte was the same throughout.
+The slow part is 2.9 GB, the share of the page cache that scans may fill, and the disks supplied every byte, so that cache had been empty.
+
+The likely cause is the virtual machines: they report free pages to their host, and the first access to such a page faults there. On one such machine, the first cold scan after an ingest took 3.8 CPU seconds, and the
+next two 1.9 and 1.8. Over the three, the copy from the page cache had 35% of the profile, against 12% for cached data. Nothing was changed. A scan that recycled a small part of the cache would avoid most of it,
+but a repeated scan would then never find its input there.
+
+The counters also show that an idle storage machine spends 5 to 6% of its time outside nearcut. The tunnel thus takes only about 4 points during a mean, and about 10 beside 40 jobs.

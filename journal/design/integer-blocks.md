@@ -120,6 +120,31 @@ Seven of the 73 that fitted nodes of 64 MiB still exceed that pool, by up to 1.1
 which is counted beside the remote replies because a failover holds both. Dividing tasks above 8 instead of 10 MiB doubled the tasks of a monthly climatology at full size.
 Doing so only in small jobs changed none of the seven. The buffer would have to be an optional reservation.
 
+**That guess was wrong.** Of 150 other random queries on 70 days at 0.1 degrees, 0.2.0 fitted 118 into nodes of 64 MiB, and 13 of those were refused. An optional buffer, which was built, saved none.
+0.2.0 had divided the tasks of short queries in time, which the canonical order forbids inside a segment.
+
+| Target size of a query with few tasks | Refused, of those 118 | Fit, of 150 | Tasks; 0.2.0 has 1,022 |
+|---|---|---|---|
+| 10 MiB | 13 | 105 | 1,035 |
+| 7 MiB | 8 | 120 | 1,176 |
+| 6 MiB | 2 | 130 | 1,217 |
+| **6 MiB, for chains that reduce time** | 2 | 123 | 1,138 |
+
+The two that remain end with `reduce_space`, whose bits would change if its tile were divided.
+
+## The size of the read-ahead
+
+CPU seconds of two storage nodes of one thread for monthly means of 64 cached days, on a busy machine; means of 24 rounds in which the sizes alternated.
+
+| Ratio, mask | A quarter | Half | 1.1 MB | Twice | Four times |
+|---|---|---|---|---|---|
+| 50, `>= 4` | 0.172 | 0.158 | 0.153 | 0.151 | 0.158 |
+| 50, `>= 3` | 0.404 | 0.355 | 0.307 | 0.301 | 0.305 |
+| 5, none | 0.357 | 0.337 | 0.304 | 0.289 | 0.291 |
+
+A buffer that fits the L2 cache loses more in read calls than it gains, so the size stays. No size brings queries of both layers from 0.8 to 0.9 of 0.2.0. They read 72 or more series per tile, and the
+kernel has over a third of their time. Only the order by rows of chunks would make the calls large and the buffer small at once; it was not built.
+
 ## Scans across versions
 
 Readers compared version numbers, so queries on either side of an append shared nothing. The key of a scan now has only the dataset's uuid, and readers compare the generation

@@ -84,3 +84,65 @@ all jobs that had ended by then. That matches the uneven placement of their runs
 0.36 s. Scans move only once the other replica has nothing left of the job. Choosing the replica by its backlog when a task is dispatched is the next step.
 
 With four real nodes (`./run bench busy-disks`), the batch takes 1.25 to 1.28 times its limit, and its median job ends at 78 to 89%. Such a cluster keeps the old order.
+
+## After the run at full size
+
+[On 400 machines](../measurements/full-size.md), the median job ended at 48 to 52% of the run on hard disks, and at 77% on fast ones. There the jobs read 1.6 times their
+distinct bytes. The simulation lacked three things: jobs below 8,192 runs had a task per segment, a task costs about 2 ms with its messages, and a member that follows
+another costs 8% of it (8 real jobs on equal cells took about 1.5 times the CPU time of one). With those and unequal processors, it gave 50% and 77% on 64 nodes.
+
+**The earlier guess about scans that read for longer jobs was wrong.** For the benchmark's boxes of six seeds, taking the job that lacks the least ends the median at 21 to 31% with whole
+runs, and at 19 to 32% with exact chunks. Splitting scans would gain nothing.
+
+Each row adds to the one above. These are single simulated runs of the seeds that were used for tuning.
+
+| 64 nodes, seed 1 | Hard disks: median over the run | Fast: seconds; median; read over needed |
+|---|---|---|
+| Before | 0.499 | 14.1; 0.77; 1.37 |
+| A task per run from 1,024 runs on | 0.418 | |
+| Users join scans and lead as on cold disks, and scans move, whatever the disks | | 11.4; 0.73; 1.33 |
+| No preference for tiles with few jobs when the prefetched scans pile up | | 11.4; 0.54; 1.25 |
+| 4 instead of 32 prefetched scans | | 11.0; 0.48; 1.04 |
+| Jobs ranked by the whole runs that they lack, not their selected bytes | 0.384; seeds 2 and 3: 0.387 for 0.396, 0.307 for 0.300 | 11.1; 0.44; 1.04 |
+
+The **lag** of a job is the time from when even disks could have read the runs of all finished jobs until it ends.
+
+| 200 nodes, hard disks, seed 5 | Mean lag of the first 21 jobs, s | Median job, s |
+|---|---|---|
+| Before | 2.60 | 13.9 |
+| The rows above | 1.57 | 10.4 |
+| Each scan has the rank of its own members, not of its tile | 1.31 | 10.9 |
+| Nodes learn the progress of a job whenever its remainder has fallen by 15% | **1.06** | **10.3** |
+| Not kept: moves to a replica with two queued tasks fewer; and three times the queue | 1.04; 1.01 | 10.2; 10.3 |
+
+### Results
+
+Simulated with 400 nodes and unused seeds. Each cell is before, then after; "before" switched all of the changes off.
+
+| Disks, seed | Seconds | Median over the run | Over the disks' limit | Read over needed | Tail | Worst job over equal shares |
+|---|---|---|---|---|---|---|
+| Hard, 6 | 36.2; 34.7 | 0.373; **0.315** | 1.09; 1.04 | 1.07; 1.02 | 1.0%; 1.3% | 0.55; 0.54 |
+| Hard, 7 | 34.7; 32.7 | 0.423; **0.361** | 1.10; 1.04 | 1.08; 1.02 | 1.1%; 1.0% | 0.59; 0.53 |
+| Hard, 8 | 35.0; 33.4 | 0.367; **0.282** | 1.10; 1.05 | 1.07; 1.02 | 1.1%; 1.4% | 0.52; 0.45 |
+| Fast, 6 | 14.3; 11.6 | 0.653; 0.368 | | 1.37; 1.04 | 2.6%; 1.8% | |
+| Fast, 7 | 13.7; 11.2 | 0.758; 0.463 | | 1.33; 1.03 | 1.7%; 1.1% | |
+
+The mean on hard disks is 32%, but **these seeds start at 39% where the machines had 48 to 52%,** whose boxes have a limit of 30%. The run at full size may thus still miss 33%.
+
+On 32 processes, `./run bench full-size --storage 32 --days 416 --resolution 0.1 --segment-shape 8,120,120 --disk-mib-per-second 2 --loads batch` gave these medians for the seeds 91 to 93, in one run each on a busy
+machine: 0.32, 0.30 and 0.43 before, and 0.30, 0.26 and 0.37 after. Both took 24 to 26 s and had equal checksums. Segments that small have a task per run in both versions. Fast disks were not run on real processes.
+
+### The price
+
+A job of 1,024 to 8,192 runs takes longer when it is alone, since its nodes end less evenly. On 400 simulated nodes, two such jobs took 0.96 instead of 0.83 s and 2.23 instead of 2.01 s on hard disks, and
+one 0.32 instead of 0.27 s on fast ones. The plan cannot depend on the load. On a large cluster, a user may now lead the fair share by 2 s of a node when the processors are the limit too.
+
+### What went wrong
+
+From 200 nodes on, the lag first stayed at 2.8 s whatever changed. A simulated partial takes at least 32 KiB, so the largest job counted as one with large partials, and every tile kept one rank.
+The real partials have 2 KiB. The scenario's pool is now larger by that factor. **The same rule does apply to a real batch that includes monthly means of the whole archive,** whose lag should then be about 2.8 s.
+
+### What stands in the way
+
+The lag of 1 s is 3% of the run. The first jobs to arrive take each node's three slots before it knows that its disk is slow, and two prefetches share a disk, so each takes 0.37 s.
+On fast disks, the scans of the first 21 jobs also hold 46 to 55% of all members, and each of those costs CPU time.

@@ -53,3 +53,56 @@ first sync, and they wrote 0.36 GB beside 1.55 GB of reads. A long disk-bound lo
 
 Write an entry that saves less than about 30 times its size only while its disk is idle, or once it has been read or computed twice. The first run of a large scan on busy disks
 then no longer fills the store. Smaller entries would help both rows.
+
+## Admission at the second miss
+
+Commit 73c4d5d5 keeps regridded steps of ratios 4.6 to 6.5 only when a node computes them for the second time, which a table of hashes records. These are single runs of the working day above with the
+cache on, on a busy machine, so compare the bytes. "Steps" and "partials" are the least ratios of chunk bytes to entry bytes for the first miss.
+
+| Least ratio of steps | At the first miss: steps; partials | GB served | Disk reads, GB | Store writes, GB | Seconds |
+|---|---|---|---|---|---|
+| **16, as before** | All | 139 | 12.7 | 1.1 | 24.1 |
+| 8 (that commit) | 16; all | 175 | 13.7 | 2.4 | 26.7 |
+| 8 | 128; 64 | 161 | 14.6 | 2.3 | 28.7 |
+
+It was removed again. The likely reason for the added reads is that such entries displace shards from the page cache and are read from the disk themselves. **Twice the jobs is out of reach with float64 steps:** half of the selected bytes are already served,
+and the other half is the commonest grid, whose entries are a quarter of the shards that they replace.
+
+### CPU time of jobs that share little
+
+59 large queries of `mixed` on 512 page-cached days, four at a time, selected 41 GB. They took 16.5 CPU seconds with an empty store, against 15.4 and 14.0 without. The store wrote 0.49 GB. Its two threads
+for writes had 5% of the profile, and copies, page faults and keys most of the rest, so the cost follows the written bytes: about 4 ms per MB.
+
+| At the first miss: steps; partials | MB written | Served |
+|---|---|---|
+| All | 506 | 4.8% |
+| 128; 64 | 318 | 3.2% |
+| 128; 256 | 152 | 2.8% |
+
+**3% would allow about 110 MB.** Even the last row exceeds that, and it would drop the partials of monthly means at a ratio of 4, whose first repeat must be five times as fast. The rule is unchanged.
+
+## Roots of a repeated query
+
+A fully cached repeat at full size took 3.4 s. For 2 s, storage nodes were 45% idle: each of the 74,000 tasks asked the other replica, and its partial went to a combiner that was about 80% busy. The other 1.3 s were a tail of
+one combiner, and of tasks that had missed and read their hard disks.
+
+| Option | Assessment |
+|---|---|
+| Cheaper tasks | The coordinators used 0.6 cores and the combiners 0.8, so 20 times was out of reach. Not built. |
+| A combiner that follows from a hash, and looks the root up | A change of the members or an avoided node loses the entry. Not built. |
+| **Roots as checkpoints of any job with the same computation** | Nodes already list checkpoints when a session opens. The holder becomes the combiner, so nothing travels. |
+
+On 32 storage processes of a busy machine, monthly means at a ratio of 40 had 5,850 tasks in 450 result segments. The versions alternated three times, each with a first run and five repeats. All checksums were equal.
+
+| | First run | Repeats before | Repeats with roots |
+|---|---|---|---|
+| Seconds | 2.0 to 2.6 | 0.46 to 1.06 | 0.12 to 0.23 |
+| Storage CPU seconds | 21 to 25 | 2.7 to 5.5 | 0.35 to 0.54 |
+| Gateway CPU seconds | | 0.27 to 0.29 | 0.09 to 0.11 |
+| Tasks | 5,850 | 5,850 | 169 to 224 in the first repeat, then 0 to 29 |
+
+A job without partitions does not wait for the nodes' lists, so its first tasks may run. Why the first repeat has more of them is unknown; on eight nodes it had at most 7. At full size, 20 times needs 1.6 s for 1,800 roots and 134 MB of
+results, **which was not measured.** A root above 1/1,000 of its input is not kept, which excludes monthly means at ratios below about 12.
+
+Another query, or the same after an append, still runs every task. Its regridded steps are now grouped by stored tile. Before, a lookup tested the entries of all tiles on both replicas, which
+cost more than the scan for one day of 1,800 tiles on four nodes.

@@ -114,3 +114,22 @@ Allocating NetCDF chunks with strided writes saved only 0.02 s of 0.06, and was 
 - A result with one spatial tile has no partitions, so a long series of a small region still uses one connection and one coordinator.
 - A partition's coordinator skips the segments of the others one by one.
 - Each gateway judges the client's link by its own share. A client that is slow for another reason, below about 100 MB/s per gateway, thus gets compression, which costs it more.
+
+## Partitions that end together
+
+At full size, monthly means took 12.9 s and the whole-period mean 10.9 s. The hosts' counters show busy storage nodes for the first 8 s of both. After that **one partition ran alone:**
+
+| Query | Its partitions ended after, s | Storage nodes in the last seconds |
+|---|---|---|
+| Monthly means, five partitions | 8.8 to 10.6; the first at 12.5 | 19 to 50% idle, while its 32 combiners received up to 53 MB/s, all that a tunnel carries |
+| The mean, four partitions | 8.2 to 8.5; the first at 10.7 | 30 to 60% idle. A node with a slow disk added the last second. |
+
+| Cause | Change | Its own effect |
+|---|---|---|
+| Of five falling sizes, the first was 36%, and only four ran at once | Results below 512 MiB get four equal partitions | The largest has 25% |
+| Partitions have equal ranks, so a node served the one that came first. The first of the mean got half the tasks per second of the others. | They take turns | In `PartitionsOfAQueryTakeTurns`, two partitions end within 10% of each other, and otherwise not. Gateways exchange 51% more messages, 95 per second with each node (simulated). |
+| A task's partial has all 339 months, and 9 of them are not empty | 2 bytes stand for 2 KiB of equal words | 30.0 to 12.9 kB; packing 95 to 17 µs, unpacking 92 to 11 µs (one such partial, the fastest of 300 calls) |
+| A root was copied to a second node, unpacked, while it was being delivered | It is copied once it has waited for an interval | Up to 1 GB less, by calculation |
+
+**The ratio of 1.1 is not shown.** The simulation does not charge a node's processor for the bytes that it receives. In a modified copy with these sizes, even one coordinator kept 400 nodes busy, and all
+variants took 9.05 to 9.46 s. Why the last partition of the mean left its nodes idle is therefore unexplained. If all nodes stay busy, the recorded CPU times give 1.11 for nearcut alone, and 1.13 with the tunnels, before the smaller partials.
