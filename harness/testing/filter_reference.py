@@ -106,7 +106,8 @@ def compute_cell_areas(lat_bounds, lon_bounds):
 
 
 def mask_region(geometry, lat, lon):
-    shape = shapely.geometry.shape(geometry) if geometry else shapely.Polygon()
+    """A centre within the coordinate tolerance of an edge is inside."""
+    shape = shapely.geometry.shape(geometry).buffer(1e-4) if geometry else shapely.Polygon()
     return np.any(
         [shapely.intersects_xy(shape, lon + turn, lat[:, None]) for turn in (-360, 0, 360)], 0
     )

@@ -9,11 +9,16 @@ namespace {
 
 /// Larger batches need fewer remote reads, but their state leaves the processor's cache.
 constexpr std::int64_t kTargetBatchCellCount = 128 * 1024;
+/// A long series has larger batches instead of more regions, whose list is no declared memory.
+constexpr std::int64_t kMaxRegionCount = 16384;
 
 /// A batch ends only at a boundary, since the input would repeat work anywhere else.
-std::vector<IndexRange> list_batches(const Schema& schema, const Region& region) {
-  const std::int64_t step_count = std::max<std::int64_t>(
-      1, kTargetBatchCellCount / (region.lat.size() * get_row_stride(region.lon.size())));
+std::vector<IndexRange> list_batches(const Schema& schema, const Region& region,
+                                     std::size_t level_count) {
+  const std::int64_t step_count =
+      std::max(divide_rounding_up(region.time.size() * static_cast<std::int64_t>(level_count),
+                                  kMaxRegionCount),
+               kTargetBatchCellCount / (region.lat.size() * get_row_stride(region.lon.size())));
   std::vector<IndexRange> batches = {region.time};
   for (std::int64_t step = region.time.begin + step_count; step < region.time.end; ++step) {
     if (step - batches.back().begin >= step_count &&
@@ -35,7 +40,7 @@ class LevelSweepFilter final : public Filter {
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     region_ = output_region;
-    batches_ = list_batches(schema_, region_);
+    batches_ = list_batches(schema_, region_, level_count_);
     const std::int64_t step_count = std::ranges::max(batches_, {}, &IndexRange::size).size();
     state_->allocate_rows(step_count * region_.lat.size(), region_.lon.size(), arena);
     output_buffer_.allocate_rows(region_, arena);
@@ -98,7 +103,8 @@ class LevelSweepPlan final : public FilterPlan {
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
     std::vector<Region> regions;
-    for (const IndexRange batch : list_batches(get_output_schema(), output_region)) {
+    for (const IndexRange batch :
+         list_batches(get_output_schema(), output_region, sweep_.level_indices.size())) {
       for (const std::int64_t level_index : sweep_.level_indices) {
         regions.push_back({batch, level_index, output_region.lat, output_region.lon});
       }
