@@ -51,6 +51,7 @@ CPU seconds of the cluster for the standard deviation of 1.9 GB (ten years at 0.
 ## Costs that remain
 
 - The join and the coordinates have no normal form, so their partials are keyed by the computation id. A repeated query is served from the store, but another box or a longer series is not. `refresh` does recompute only the affected steps.
-- A join before `regrid` leaves the fused path.
+- A join before `regrid` leaves the fused path, though a mask on the quality is still pushed down. The main job on 1.2 GB takes 0.21 CPU seconds, 0.29 with a mask by a series, and 0.55 with
+  one on `lat`. After `regrid`, the same mask costs nothing measurable.
 - A large `in_tasks` input that lacks `lat` or `lon` is computed again for each tile.
 - A task runs where the query's own data is, even if the input is larger.
