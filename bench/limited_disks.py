@@ -78,11 +78,13 @@ def create_control_group(controller: str, pid: int) -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def limit_storage_nodes(cluster: Cluster, memory_bytes: int) -> Iterator[LimitedDisks]:
+def limit_storage_nodes(
+    cluster: Cluster, memory_bytes: int, first_index: int = 0
+) -> Iterator[LimitedDisks]:
     """`memory_bytes` bounds each node's own memory and its page cache together. Needs root."""
     with contextlib.ExitStack() as stack:
         groups = []
-        for node in cluster.get_nodes("storage"):
+        for node in cluster.get_nodes("storage")[first_index:]:
             groups.append(stack.enter_context(create_control_group("blkio", node["pid"])))
             memory_group = stack.enter_context(create_control_group("memory", node["pid"]))
             (memory_group / "memory.limit_in_bytes").write_text(str(memory_bytes))

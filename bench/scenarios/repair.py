@@ -34,10 +34,11 @@ from harness.disk_faults import create_disk_faults
 from harness.replicas import get_replication, wait_until_replicated
 
 RACK_COUNT = 4
-REPAIR_TIMEOUT_SECONDS = 900
+REPAIR_TIMEOUT_SECONDS = 300
 SCAN_COUNT = 3
 DISK_COUNT, SOURCE_COUNT = 12, 19
-DISK_SEGMENT_SHAPE = "16,300,600"
+DISK_SEGMENT_SHAPE = "2,200,300"
+MIN_COPIED_BYTES = 2**17
 HOST_MEMORY_BYTES = 2**30
 
 
@@ -149,9 +150,13 @@ def measure_disk(arguments: argparse.Namespace) -> JsonObject:
 
         lost_shards = list_shards(directories[-1:])
         evict_page_cache(list_shard_files(cluster))
-        with limit_storage_nodes(cluster, HOST_MEMORY_BYTES) as disks:
+        with limit_storage_nodes(cluster, HOST_MEMORY_BYTES, first_index=1) as disks:
             disks.set_limits(arguments.disk_kib_per_second * 1024, 0)
             with faults.inject_fault(directories[-1], "eio"):
+                wait_until(
+                    lambda: disks.read_counters().byte_count > MIN_COPIED_BYTES,
+                    "the repair has begun",
+                )
                 start_time = time.monotonic()
 
                 def is_restored() -> bool:
@@ -178,7 +183,7 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=512, help="9 MB of disk each")
     parser.add_argument("--storage", type=int, default=12, help="the nodes of `scan`")
     parser.add_argument("--cores", type=int, default=3, help="of `scan`")
-    parser.add_argument("--disk-kib-per-second", type=int, default=256, help="of `disk`")
+    parser.add_argument("--disk-kib-per-second", type=int, default=1024, help="of `disk`")
     arguments = parser.parse_args()
     print_figures((measure_scan if arguments.case == "scan" else measure_disk)(arguments))
 

@@ -9,6 +9,7 @@ namespace {
 
 /// Late wake-ups and the processing between transfers do not lower the rate, up to this time.
 constexpr std::chrono::milliseconds kMaxCredit{20};
+constexpr std::chrono::milliseconds kPollInterval{10};
 
 }  // namespace
 
@@ -47,7 +48,7 @@ void BackgroundPacer::wait_for_turn(Clock::time_point start_time,
   };
   for (auto now = Clock::now(); now < start_time && !is_idle(now); now = Clock::now()) {
     if (!sleep_unless_stopped(stop_token,
-                              std::min<Clock::duration>(start_time - now, kMinIdleTime))) {
+                              std::min<Clock::duration>(start_time - now, kPollInterval))) {
       return;
     }
   }

@@ -21,7 +21,7 @@ class BackgroundPacer {
   /// No transfer waits longer, so many concurrent ones can exceed the minimum rate.
   static constexpr std::chrono::seconds kMaxDelay{4};
   /// The gap between two tasks or replies of a query is not idle time.
-  static constexpr std::chrono::milliseconds kMinIdleTime{10};
+  static constexpr std::chrono::milliseconds kMinIdleTime{50};
 
   /// With a `min_bytes_per_second` of 0, each transfer waits for kMaxDelay.
   explicit BackgroundPacer(std::uint64_t min_bytes_per_second)
