@@ -149,6 +149,10 @@ def measure_disk(arguments: argparse.Namespace) -> JsonObject:
             }
 
         lost_shards = list_shards(directories[-1:])
+        source_bytes = [
+            sum(size for path, size in lost_shards.items() if Path(node["data_dir"], path).exists())
+            for node in cluster.get_nodes("storage")[1:]
+        ]
         evict_page_cache(list_shard_files(cluster))
         with limit_storage_nodes(cluster, HOST_MEMORY_BYTES, first_index=1) as disks:
             disks.set_limits(arguments.disk_kib_per_second * 1024, 0)
@@ -172,6 +176,7 @@ def measure_disk(arguments: argparse.Namespace) -> JsonObject:
     return {
         "lost_bytes": lost_bytes,
         "lost_shard_count": len(lost_shards),
+        "busiest_source_seconds": max(source_bytes) / (arguments.disk_kib_per_second * 1024),
         "repair_seconds": seconds,
         "repair_mb_per_second": lost_bytes / seconds / 1e6,
     }
