@@ -33,6 +33,7 @@ from harness.cluster import Cluster, JsonObject, start_cluster, wait_until
 from harness.disk_faults import create_disk_faults
 from harness.replicas import get_replication, wait_until_replicated
 
+SETTINGS = {"repair_delay_seconds": 1}
 RACK_COUNT = 4
 REPAIR_TIMEOUT_SECONDS = 300
 SCAN_COUNT = 3
@@ -79,24 +80,30 @@ def wait_until_repaired(cluster: Cluster) -> None:
 
 def measure_scan(arguments: argparse.Namespace) -> JsonObject:
     options = ["--racks", RACK_COUNT, "--threads", 1, "--tls"]
-    with start_cluster(
-        arguments.storage, 2, "1GiB", {"repair_delay_seconds": 1}, options
-    ) as cluster:
+    with (
+        start_cluster(arguments.storage, 2, "1GiB", SETTINGS, options) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
         generate_dataset(cluster, arguments.days, arguments.seed)
         pin_processes(cluster.get_nodes("storage"), arguments.cores)
+        if arguments.disk_mib_per_second:
+            disks = stack.enter_context(limit_storage_nodes(cluster, HOST_MEMORY_BYTES))
+            disks.set_limits(arguments.disk_mib_per_second * 2**20, 0)
         client = nearcut.connect(cluster.config_path)
         query = make_main_job(range(arguments.days)) | {"cache": False}
         expected_digest = run_query(client, query).digest
 
         def time_scan() -> float:
+            if arguments.disk_mib_per_second:
+                evict_page_cache(list_shard_files(cluster))
             outcome = run_query(client, query)
             assert outcome.digest == expected_digest
             return outcome.latency_seconds
 
         nodes = lose_rack(cluster, rack_index=0)
-        written_bytes = read_written_bytes(nodes)
+        written_bytes, start_time = read_written_bytes(nodes), time.monotonic()
         scan_seconds = time_scan()
-        busy_rate = (read_written_bytes(nodes) - written_bytes) / scan_seconds
+        busy_rate = (read_written_bytes(nodes) - written_bytes) / (time.monotonic() - start_time)
         is_overlapped = get_replication(cluster)["state"] == "degraded"
         wait_until_repaired(cluster)
         reference_seconds = statistics.median(time_scan() for _ in range(SCAN_COUNT))
@@ -129,11 +136,11 @@ def add_data_directories(cluster: Cluster, node: JsonObject) -> list[Path]:
 
 
 def measure_disk(arguments: argparse.Namespace) -> JsonObject:
-    settings = {"repair_delay_seconds": 1}
+    disk_rate = (arguments.disk_mib_per_second or 1) * 2**20
     with (
         create_disk_faults() as faults,
         start_cluster(
-            SOURCE_COUNT + 1, 1, "1GiB", settings, ["--threads", 1], faults.environment
+            SOURCE_COUNT + 1, 1, "1GiB", SETTINGS, ["--threads", 1], faults.environment
         ) as cluster,
     ):
         directories = add_data_directories(cluster, cluster.get_nodes("storage")[0])
@@ -155,7 +162,7 @@ def measure_disk(arguments: argparse.Namespace) -> JsonObject:
         ]
         evict_page_cache(list_shard_files(cluster))
         with limit_storage_nodes(cluster, HOST_MEMORY_BYTES, first_index=1) as disks:
-            disks.set_limits(arguments.disk_kib_per_second * 1024, 0)
+            disks.set_limits(disk_rate, 0)
             with faults.inject_fault(directories[-1], "eio"):
                 wait_until(
                     lambda: disks.read_counters().byte_count > MIN_COPIED_BYTES,
@@ -176,7 +183,7 @@ def measure_disk(arguments: argparse.Namespace) -> JsonObject:
     return {
         "lost_bytes": lost_bytes,
         "lost_shard_count": len(lost_shards),
-        "busiest_source_seconds": max(source_bytes) / (arguments.disk_kib_per_second * 1024),
+        "busiest_source_seconds": max(source_bytes) / disk_rate,
         "repair_seconds": seconds,
         "repair_mb_per_second": lost_bytes / seconds / 1e6,
     }
@@ -188,7 +195,9 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=512, help="9 MB of disk each")
     parser.add_argument("--storage", type=int, default=12, help="the nodes of `scan`")
     parser.add_argument("--cores", type=int, default=3, help="of `scan`")
-    parser.add_argument("--disk-kib-per-second", type=int, default=1024, help="of `disk`")
+    parser.add_argument(
+        "--disk-mib-per-second", type=int, default=0, help="needs root; `disk` defaults to 1"
+    )
     arguments = parser.parse_args()
     print_figures((measure_scan if arguments.case == "scan" else measure_disk)(arguments))
 

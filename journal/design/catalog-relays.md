@@ -71,6 +71,24 @@ A write is a chain of about ten etcd calls and a publication. A paused leader co
 meanwhile waits for the timeout of 1.5 s. A paused relay costs its followers 1.25 s, and a paused gateway costs each write 1.05 s
 until its lease record is replaced, about 6 s later. No write failed.
 
+## Garbage collection opened a connection to every gateway
+
+At 10 writes per second on [1,000 nodes](../measurements/catalog-on-separate-machines.md), handshakes took 44% of a machine. A pass of the collector needs a complete
+publication of its catalog. While clients write, the last one is nearly always still in progress, so each storage node published by itself, and a publisher notifies
+every gateway. That is up to 160,000 connections, and 27 further publications per second.
+
+A node now accepts the completion of any later publication in its chain, and waits for one. If none has begun, it publishes after a random delay of up to 10 ms per
+node and 4 s. The delays have an exponentially growing density, so few nodes publish before they see the first one's. The pass holds the replica checks up for at most 8 s more.
+
+| 48 storage and 12 compute nodes, 10 writes per second for 25 s, a pass every 5 s; one run each on a busy machine | Before | Now |
+|---|---|---|
+| New connections of storage nodes, of 576 possible | 462 | 41 |
+| Requests to etcd; CPU seconds of the cluster | 7,716; 72 | 6,761; 62 |
+| Median and p99 of a write, ms | 98, 256 | 120, 301 |
+
+That cluster was not saturated, so it shows no gain in latency. **Whether 1,000 nodes now reach 2 s is not measured.** A storage node whose poll of the witnesses times out still
+polls all gateways, which can start a smaller storm under overload.
+
 ## Failures and wrong guesses
 
 - A refresh first waited 5 s before it gave up a watch on a paused member, and followers got changes only with their relay's check each

@@ -31,7 +31,16 @@ not limited. Both builds ran at the same time on a busy 32-core machine. The tim
 The 19 sources could deliver the 7 MB that they read in 1.4 s. The delay and the largest group, of about 12 files each, probably explain part of the rest; that was not
 profiled. A measurement with limited writes and gigabytes per disk is still needed.
 
-The rate is still a fixed limit. The sources read in the background class, but writes and the network have no priority, so no node can yet tell idle bandwidth.
+The rate is [no longer fixed](repair-pacing.md). `./run bench repair disk` repeats the case with 450 lost shards, sources of 1 MiB/s and unlimited writes,
+and times it from the first copy. These are runs on a busy machine; a third of ddc321e exceeded a limit of 200 s for the whole benchmark.
+
+| Build | MB lost | Seconds | MB/s |
+|---|---|---|---|
+| ddc321e | 14.5, 15.7 | 15.3, 15.4 | 0.95, 1.02 |
+| Now | 22.5, 20.4, 23.6 | 3.4, 2.9, 3.7 | 6.7, 7.0, 6.3 |
+
+**That is 6 to 7 times, and still a miss.** Two of the node's 20 groups share a source, which alone needed 2.1 s, so the limit is 10 to 11 times. More groups per node, or
+three replicas, would raise it. The rest of the time was not profiled. At 256 KiB/s, the sources' disks counted as failed, which probably also spoiled the first table.
 
 ## Yearly probability of a loss
 

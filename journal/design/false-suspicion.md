@@ -39,3 +39,24 @@ In the simulation, pausing three of 60 nodes for 2 s moves no client. Four batch
 saturated disks had no reconnection, but neither had two of ddc321e there. **The 172 reconnections were never
 reproduced**, so only a run on 400 machines can confirm the remedy. The first query of a cluster has a further suspect:
 each of its 32 combiners accepts 400 TLS handshakes of a few milliseconds each on its network thread.
+
+## What the run on 400 machines still showed
+
+The gateways' logs separate four effects. The reason "no response for 1000 ms" came from the run with a real fault.
+
+| Symptom | Evidence | Cause | Change |
+|---|---|---|---|
+| 1 and 9 reconnections in the brief's query | Nine partitions on nine gateways ended at an age of 6.3 to 6.5 s, and their successors began at once | They counted as slow. That age is three times the 2.1 s of the first partitions, which had shared the link with few others; their own peers needed 12 s. | A connection is judged by those that did not start before it |
+| Up to 17 reconnections in 7,200 small queries, and 5 in 40 jobs | They came 50 to 400 ms into a query, mostly at two gateways while the 40 jobs started | A gateway lost the comparison of health checks after 25 to 45 ms | It has at least 100 ms. Leaving a paused gateway takes about 70 ms longer. |
+| A p99 of 327 ms after the faults | 30 reconnections are 0.4% of the queries, and one for each client that had chosen the lost gateway before any knew of it. Another 0.4% took 260 to 300 ms on their gateways, also without faults, and almost none 120 to 250. | A task moved to an idle node, but finished on the first. Its measurement came before its partial, and the job then awaited that of the second node for 250 ms. | The measurement is kept. Python checks the shared list of failed gateways before each request. |
+| 123 to 1,017 retried tasks per load | Up to four samples of the hosts per load were 0.2 s late. A node that loses its session loses its whole queue, of up to 128 tasks per job. | Not determined: a pause above 190 ms, or the replacement of a slow combiner, which is a storage node at 0.5 degrees | The timeout grows with the ping interval, to 560 ms from 375 peers. A replaced combiner's unstarted tasks are queued again. The log names each reason. |
+
+| Change | Method | Before | Now |
+|---|---|---|---|
+| Kept measurements | Runs of 3,000 small queries beside a scan, on 8 nodes and 3 cores of a busy machine: queries above 200 ms | 4, 4, 2, all near 275 ms | 0, 0 |
+| Longer timeout | Simulation of 400 nodes and a job of 32 s, with 20 pauses of 400 ms: retried tasks | 24 | 0, in the same time |
+| Slow connections | The model of `partition_table_test.cc`, with a gateway 2, 5, 20 and 1,000 times slower: seconds | 38.1, 39.3, 40.7, 41.2 | 38.1, 39.3, 40.7, 41.1 |
+
+The false moves of both kinds were not reproduced on one machine; a unit test replays the order of the partitions. In the model, a gateway with a fifth of the others' share of a full link still
+causes moves. Moving connections only in the job's tail was tried: two connections with a stalled gateway then took 366 s instead of 215.
+The requeuing was not measured. Applied to combiners on compute nodes too, it raised their peak memory in the simulation, so it covers storage nodes only.

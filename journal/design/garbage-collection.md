@@ -88,6 +88,12 @@ A restored version, or a group that returns to a former replica, has the same ef
 | Let the simulation wait for another scrub | Rejected: the age of a defect would stay unbounded |
 | Scrub every file, and rename an unneeded corrupt one | Chosen. It then counts as absent, and its intact chunks are kept. |
 
+## Backups as roots: not built
+
+A backup would write a record with its revision and an end time. Until then, the controller would remove no version or attempt that existed at that revision, and
+a purge would only hide its dataset. Nodes delete only what a removal or a newer version has ended, so they would need no change. Three things are open:
+frequent appends would fill the catalog with retained versions, a purge would free no space, and a restore from the nodes' own snapshots, which no one registers, would still need the inference of `restored_versions.cc`.
+
 ## Reaching these states in the simulation
 
 | Schedule | Wrong deletions before the fix |
