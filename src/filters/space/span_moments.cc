@@ -65,27 +65,29 @@ HWY_INLINE std::int32_t add_span(const Buffer& buffer, const Column& column, con
   const std::int64_t row = span.row - buffer.lat.begin;
   const std::int64_t row_stride = buffer.get_row_stride();
   const T* values = static_cast<const T*>(column.values) + row * row_stride;
-  const auto* validity =
-      reinterpret_cast<const std::uint8_t*>(column.validity) + row * row_stride / 8;
+  const std::uint64_t* validity = column.validity + row * (row_stride >> 6);
   const double* cell_factors = weights.cell_factors + row * weights.cell_row_stride;
   const DoubleVector row_factor = hn::Set(kDoubles, weights.row_factors[span.row]);
   // The groups of 8 cells begin with the span, unless the last one would then pass the row.
-  const std::int64_t padded_size = (cells.size() + 7) & ~7;
-  const std::int64_t first_x = std::min(cells.begin, row_stride - padded_size);
-  std::uint64_t inside_bits = 0xff << ((cells.begin - first_x) & 7);
+  const std::int64_t first_x = std::min(cells.begin, row_stride - ((cells.size() + 7) & ~7));
+  std::uint64_t inside_bits = ~std::uint64_t{0} << ((cells.begin - first_x) & 7);
   std::int32_t count = 0;
-  for (std::int64_t x = first_x; x < first_x + padded_size; x += 8) {
-    const std::uint64_t bits = ((validity[x >> 3] | validity[(x + 7) >> 3] << 8) >> (x & 7)) &
-                               std::exchange(inside_bits, 0xff) &
-                               (0xff >> std::max<std::int64_t>(x + 8 - cells.end, 0));
+  for (std::int64_t word_x = first_x; word_x < cells.end && !cells.empty(); word_x += 64) {
+    const std::int64_t last_x = std::min(word_x + 63, cells.end - 1);
+    const std::uint64_t upper_bits = validity[last_x >> 6] << 1 << (63 - (word_x & 63));
+    std::uint64_t bits = (validity[word_x >> 6] >> (word_x & 63) | upper_bits) &
+                         std::exchange(inside_bits, ~std::uint64_t{0}) &
+                         ~std::uint64_t{0} >> (63 - (last_x - word_x));
     count += static_cast<std::int32_t>(hwy::PopCount(bits));
+    for (std::int64_t x = word_x; bits != 0; x += 8, bits >>= 8) {
 #pragma GCC unroll 8
-    for (std::int64_t index = 0; index < kVectorCount; ++index) {
-      const std::int64_t offset = index * kDoubleLaneCount;
-      vectors[index].add_samples<kHasDeviations>(
-          convert_bits_to_mask(bits >> offset),
-          apply_packing(load_as_doubles(values + x + offset), column.scale, column.offset),
-          hn::Mul(row_factor, hn::LoadU(kDoubles, cell_factors + x + offset)));
+      for (std::int64_t index = 0; index < kVectorCount; ++index) {
+        const std::int64_t offset = index * kDoubleLaneCount;
+        vectors[index].add_samples<kHasDeviations>(
+            convert_bits_to_mask(bits >> offset),
+            apply_packing(load_as_doubles(values + x + offset), column.scale, column.offset),
+            hn::Mul(row_factor, hn::LoadU(kDoubles, cell_factors + x + offset)));
+      }
     }
   }
   return count;
