@@ -22,6 +22,10 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--days", type=int, default=40, help="of 26 MB each")
     parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument(
+        "--pause", type=float, default=1, help="seconds without requests before each read"
+    )
+    parser.add_argument("--requests-per-second", type=int, default=200, help="the user's limit")
     return parser.parse_args()
 
 
@@ -30,7 +34,8 @@ def main() -> None:
     with start_cluster(4, 3) as cluster:
         generate_dataset(cluster, arguments.days, arguments.seed)
         config_path = cluster.directory / "ada.json"
-        cluster.run("user", "add", "ada", "-o", config_path)
+        limit = ["--max-requests-per-second", arguments.requests_per_second]
+        cluster.run("user", "add", "ada", "-o", config_path, *limit)
         config = json.loads(config_path.read_text())
         client = nearcut.connect(config_path)
         query = client.dataset("sst").select("sst").rolling_mean(3, min_count=1)
@@ -55,6 +60,7 @@ def main() -> None:
         checksums = set()
         for _ in range(arguments.repeats):
             for name, read_result in readers.items():
+                time.sleep(arguments.pause)
                 start_time = time.perf_counter()
                 (values,) = (
                     array.values for array in read_result().data_vars.values() if array.ndim == 3

@@ -1,5 +1,6 @@
 """The Zarr endpoint, through xarray, GDAL and R."""
 
+import contextlib
 import json
 import os
 import re
@@ -231,9 +232,62 @@ def test_gdal_fails_if_no_replica_is_left():
         np.testing.assert_array_equal(read_second_day_with_gdal(gateway, "sst"), expected[1])
 
         cluster.kill_node(second_node)
-        assert gateway.send_request("GET", "/zarr/sst@1/sst/0.0.0").status >= 500
-        with pytest.raises(OSError, match="Decompression"):
-            read_second_day_with_gdal(gateway, "sst@1")
+        with ThreadPoolExecutor() as pool:
+            response = pool.submit(gateway.send_request, "GET", "/zarr/sst@1/sst/0.0.0")
+            with pytest.raises(OSError, match="Decompression"):
+                read_second_day_with_gdal(gateway, "sst@1")
+        assert response.result().status >= 500
+
+
+def test_reads_during_corrections_have_one_version_or_fail(
+    cluster, gateways, dataset_name, tmp_path
+):
+    def publish_version(number, *options):
+        source = make_source([0, 1])
+        for name, array in source.items():
+            source[name] = array.dims, np.full(array.shape, number, np.float32)
+        path = write_netcdf(source, tmp_path / f"{number}.nc")
+        cluster.run("ingest", dataset_name, path, *options)
+
+    def read_versions(gateway):
+        store = open_store(gateway, dataset_name)
+        return {value for name in ("sst", "quality", "wind") for value in store[name].values.flat}
+
+    def read_until_finished(gateway):
+        reads = []
+        while not writer.done():
+            with contextlib.suppress(ValueError):
+                reads.append(read_versions(gateway))
+        return [*reads, read_versions(gateway)]
+
+    publish_version(1)
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(
+            lambda: [publish_version(number, "--update") for number in range(2, 9)]
+        )
+        histories = list(pool.map(read_until_finished, gateways * 2))
+        writer.result()
+
+    for reads in histories:
+        assert {len(versions) for versions in reads} == {1} and reads[-1] == {8}
+
+
+def test_concurrent_chunks_and_tiles_stay_within_the_memory_of_a_small_gateway():
+    with start_small_cluster(2, 1, memory="128MiB") as cluster:
+        cluster.run("generate", "sst", "--days", 2, "--resolution", 0.25)
+        gateway = add_user(cluster, "ada")[0]
+        paths = [f"/zarr/sst/sst/{index % 2}.0.0" for index in range(64)]
+        paths += [f"/tiles/sst/sst/latest/3/{index // 8}/{index % 8}.png" for index in range(64)]
+
+        def read_status(path):
+            response = gateway.send_request("GET", path)
+            response.read()
+            return response.status
+
+        with ThreadPoolExecutor(64) as pool:
+            assert set(pool.map(read_status, paths)) == {200}
+
+        cluster.assert_peak_memory_within(128 << 20)
 
 
 def test_requests_above_the_users_limits_wait_and_count_as_usage(cluster, dataset_name):
