@@ -48,3 +48,44 @@ What remains: that time mean has only one task per stored time segment, and the 
 The cost of a query was that of its box, so one point of that dataset counted 1,659 MB instead of 256 bytes, and waited for a
 slot of large queries. The planner now scales the sizes of the streams before such a filter by the fraction of its input that it
 requests, and counts the segments of the requested regions.
+
+## Interpolation, windows and levels
+
+Problem: a 5 x 5 median took 25 queries, and there was no interpolation.
+
+| Option | Outcome |
+|---|---|
+| Extend each chunk's region by a halo | Not built: with dense positions, each region would touch nine chunks. |
+| Sample all cells of a stencil as points, and reduce afterwards | Not built: 100,000 windows are a partial of 20 MB. |
+| **Divide each stencil among its chunks, and reduce it within its time step** | Chosen. A partial has one value per output and step, so merges stay a bitwise or, and no bit depends on the tasks. |
+
+Tracks of nearest cells use the same sampler, as stencils of one cell. Their cost had been the opening of one region per step and chunk:
+decoding was 4% of the profile. A chunk that is needed in half of a segment's steps is now read as one region. CPU seconds of all nodes
+for 40,000 random positions in 1,461 days at 0.5 degrees, at load averages of 26 (before) and 94, where a time mean took 0.5 to 0.6:
+
+| Query | Before | Now |
+|---|---|---|
+| Nearest | 0.95 | 0.64 to 0.72 |
+| 5 x 5 median | 25 such queries | 0.70 to 0.74 |
+| Linear | | 0.73 |
+
+That decodes 2.4 times the bytes. About a third of what remains is planning, which the gateway and then every node repeat: JSON, the search of
+each position's cell, and sorting.
+
+A first version cached only the schedule of the last range of positions. With several result segments, planning then rebuilt one for each count
+of tasks, and `explain` of 80,000 sparse positions took 23 CPU seconds. With one schedule per segment it takes 1.5 s.
+
+Linear weights snap to a centre only within 2 ulp of the stored coordinate. The coordinate tolerance of 1e-4 degrees would make about one random position in
+1,000 differ from SciPy.
+
+## A million positions
+
+| Option | Outcome |
+|---|---|
+| Raise the limits | Not built. 100,000 positions take 19 MB of a planning pool of 27 MB on every node of 512 MiB. |
+| Send each node only its positions | Not built: see above. |
+| Batches in the given order, streamed | Not built: ten batches of unsorted positions read the data ten times. |
+| **The clients sort them into batches by time or latitude** | Chosen, although both clients need the code, and a detached job keeps the limit. |
+
+A million linear match-ups took 4.8 s through Python on the dataset above, at a load average of 34. From a CSV file the command took 27 s under `perf`, mostly in
+its checks of each row; the regular expressions for time zones, 29% of that, now run only on fields that could match.

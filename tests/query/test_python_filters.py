@@ -436,7 +436,7 @@ def test_reader_saves_and_refreshes_a_result_without_registering(cluster, datase
 
     first_values = append_days(np.arange(40))
     config_path = tmp_path / "reader.json"
-    cluster.run("user", "add", "python-reader", "--roles", "read", "-o", config_path)
+    cluster.run("user", "add", dataset_name, "--roles", "read", "-o", config_path)
     query = (
         nearcut.connect(config_path)
         .dataset(dataset_name)
