@@ -477,7 +477,7 @@ def test_saved_climatology_is_selected_by_month(
 
 
 def test_link_restores_the_query_and_the_map_without_the_token(
-    browser, cluster, gateway, tiled_dataset
+    browser, cluster, gateway, tiled_dataset, dataset_name
 ):
     browser.open_page(gateway, f"datasets/{tiled_dataset}?view=-21,-121,4")
     fill_fields(browser, From="2020-01-05", South=-30)
@@ -490,7 +490,7 @@ def test_link_restores_the_query_and_the_map_without_the_token(
     browser.save_screenshot("dataset_map")
 
     assert gateway.token not in link
-    browser.open_page(add_user(cluster, "link-reader")[1], link.partition("#/")[2])
+    browser.open_page(add_user(cluster, dataset_name)[1], link.partition("#/")[2])
 
     wait_for_map(browser)
     assert browser.get_texts("pre")[0] == code and "regrid" in code

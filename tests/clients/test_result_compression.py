@@ -110,7 +110,7 @@ def test_console_gets_the_same_bits_in_fewer_bytes(cluster, client, queries):
         browser.open_page(list_gateway_clients(cluster)[0], "datasets")
         browser.wait_for_text("extremes")
         browser.driver.execute_script(
-            "const url = new URL('result_stream.js', document.querySelector('script').src);"
+            "const url = new URL('console/result_stream.js', location.href);"
             "return import(url).then((module) => { window.resultStream = module; })"
         )
         for query in queries:
