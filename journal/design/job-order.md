@@ -127,7 +127,14 @@ Simulated with 400 nodes and unused seeds. Each cell is before, then after; "bef
 | Fast, 6 | 14.3; 11.6 | 0.653; 0.368 | | 1.37; 1.04 | 2.6%; 1.8% | |
 | Fast, 7 | 13.7; 11.2 | 0.758; 0.463 | | 1.33; 1.03 | 1.7%; 1.1% | |
 
-The mean on hard disks is 32%, but **these seeds start at 39% where the machines had 48 to 52%,** whose boxes have a limit of 30%. The run at full size may thus still miss 33%.
+The mean on hard disks is 32%. A modified copy also ran the boxes of the full-size measurement, whose limit is 30%:
+
+| Disks | Measured: seconds; median; read over needed | Simulated before | Simulated after |
+|---|---|---|---|
+| Hard | 32.3; 0.52; 1.12 | 33.4; 0.41; 1.07 | 31.7; **0.32**; 1.01 |
+| Fast | 19.7; 0.77; 1.61 | 13.7; 0.82; 1.33 | 11.1; 0.42; 1.03 |
+
+**The simulation's median on hard disks is 11 points below the measured one,** for an unknown cause, so the next run at full size may still miss 33%.
 
 On 32 processes, `./run bench full-size --storage 32 --days 416 --resolution 0.1 --segment-shape 8,120,120 --disk-mib-per-second 2 --loads batch` gave these medians for the seeds 91 to 93, in one run each on a busy
 machine: 0.32, 0.30 and 0.43 before, and 0.30, 0.26 and 0.37 after. Both took 24 to 26 s and had equal checksums. Segments that small have a task per run in both versions. Fast disks were not run on real processes.
