@@ -24,11 +24,13 @@ void add_task_input(const QueryPlan& plan, const Work& work, PartialStore* parti
   SegmentPosition position = plan.describe_task(work.task).primary_segment;
   const std::vector<TimeSegment> segments = list_time_segments(
       dataset, find_run_time(dataset, get_segment_region(dataset, position).time.begin));
-  for (const Region& region : list_uncached_regions(plan, work, partial_store)) {
-    for (const TimeSegment& segment : segments) {
-      position.time = segment.position;
-      load.add_region(source.scan, position, to_dataset_region(source, region));
-    }
+  std::vector<Region> regions = list_uncached_regions(plan, work, partial_store);
+  for (Region& region : regions) {
+    region = to_dataset_region(source, region);
+  }
+  for (const TimeSegment& segment : segments) {
+    position.time = segment.position;
+    load.add_regions(source.scan, position, regions);
   }
 }
 

@@ -365,6 +365,7 @@ class WorkRunner {
     }
     auto segments = std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_),
                                                     cell_count, environment_);
+    segments->group_swath_regions(input_pipeline);
     // A cut stream has the values of each of its columns.
     if (work_.output == WorkOutput::cut_stream) {
       segments->disable_selections();

@@ -1,7 +1,10 @@
 #include "plan/segment_source.h"
 
+#include "grid/swath/granule_page.h"
+#include "grid/time_segments.h"
 #include "plan/sources.h"
 #include "scan/shared_prefix.h"
+#include "storage/shard_descriptor.h"
 #include "stream/column_window.h"
 
 namespace nearcut {
@@ -9,6 +12,8 @@ namespace {
 
 /// The rows of a larger band would leave the L2 cache before the filters read them.
 constexpr std::int64_t kMaxBandCellCount = 5 * kBufferCellCount;
+/// Bounds the memory of the groups. Further regions are loaded one at a time.
+constexpr std::int64_t kMaxGroupedRegionCount = 2048;
 
 /// A band is the rows of one read. If it spans a row of chunks, they are decompressed into it.
 std::int64_t get_max_band_rows(const Source& source, const Region& region) {
@@ -50,6 +55,27 @@ SegmentSource::SegmentSource(const QueryPlan& plan, const Region& local_region,
       storage_(*plan.stages.front().input_schema, band_cell_count),
       readers_(plan.sources.size()) {}
 
+void SegmentSource::group_swath_regions(const Pipeline& pipeline) {
+  if (!is_swath(*sources_.front().scan.dataset)) {
+    return;
+  }
+  std::int64_t region_count = 0;
+  pipeline.visit_source_regions([&](const Region& region) {
+    if (!region.empty() && ++region_count <= kMaxGroupedRegionCount) {
+      const Region cells = to_dataset_region(sources_.front(), region);
+      unloaded_regions_[locate_shards(cells)].push_back(cells);
+    }
+  });
+}
+
+SegmentSource::ShardPosition SegmentSource::locate_shards(const Region& region) const {
+  const Dataset& dataset = *sources_.front().scan.dataset;
+  const BlockShape& shape = dataset.layout.segment_shape;
+  return {std::max(find_time_segment(dataset, region.time.begin).time.begin,
+                   find_extents(dataset, region.time).front().time.begin),
+          region.lat.begin / shape.lat, region.lon.begin / shape.lon};
+}
+
 Status SegmentSource::stream_region(const Region& region, BufferSink& sink) {
   NEARCUT_RETURN_IF_ERROR(open_readers(region));
   for (std::int64_t time_index = region.time.begin; time_index < region.time.end; ++time_index) {
@@ -70,8 +96,14 @@ Status SegmentSource::open_readers(const Region& region) {
       readers_[index]->set_local_region(index == 0 ? local_region_ : Region());
       enable_selections(index);
     }
-    NEARCUT_RETURN_IF_ERROR(
-        readers_[index]->open_region(to_dataset_region(sources_[index], region)));
+    const Region cells = to_dataset_region(sources_[index], region);
+    if (!unloaded_regions_.empty() && !cells.empty()) {
+      if (const auto group = unloaded_regions_.extract(locate_shards(cells));
+          group && group.mapped().size() > 1) {
+        readers_[index]->load_regions(group.mapped());
+      }
+    }
+    NEARCUT_RETURN_IF_ERROR(readers_[index]->open_region(cells));
   }
   return {};
 }

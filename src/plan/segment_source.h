@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -27,9 +29,18 @@ class SegmentSource : public BufferSource {
   /// Omits the rows that `prefix` receives from other members of a shared scan.
   void set_shared_prefix(const SharedPrefix& prefix) { shared_prefix_ = &prefix; }
 
+  /// Lets the source regions of `pipeline` that lie in the same shards be loaded together. Each
+  /// page of a swath is a region, and their frames alternate within a shard.
+  void group_swath_regions(const Pipeline& pipeline);
+
   Status stream_region(const Region& region, BufferSink& sink) override;
 
  private:
+  /// The first time step of the shards, and the row and column of their tile.
+  using ShardPosition = std::array<std::int64_t, 3>;
+
+  /// `region` is in dataset indices.
+  [[nodiscard]] ShardPosition locate_shards(const Region& region) const;
   void enable_selections(std::size_t source_index);
   [[nodiscard]] Status open_readers(const Region& region);
   /// Lets the other members of a shared scan run, and returns the rows of `lat` that remain.
@@ -47,6 +58,8 @@ class SegmentSource : public BufferSource {
   bool allows_selections_ = true;
   /// The columns for which a reader writes a bitmap in place of values.
   std::vector<std::size_t> selection_columns_;
+  /// In dataset indices.
+  std::map<ShardPosition, std::vector<Region>> unloaded_regions_;
 };
 
 }  // namespace nearcut

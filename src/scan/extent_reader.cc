@@ -58,6 +58,16 @@ class ExtentReader final : public RegionReader {
 
   void set_local_region(const Region& region) override { local_region_ = region; }
 
+  void load_regions(const std::vector<Region>& regions) override {
+    select_shards(regions.front().time.begin);
+    if (reader_) {
+      std::vector<Region> stored_regions(regions.size());
+      std::ranges::transform(regions, stored_regions.begin(),
+                             std::bind_front(&ExtentReader::translate_region, this));
+      reader_->load_regions(stored_regions);
+    }
+  }
+
   Status open_region(const Region& region) override {
     if (!region.empty() && (region.time.begin < 0 || region.time.end > get_step_count(dataset_))) {
       return make_error(ErrorCode::invalid_argument, "region time={}:{} is outside dataset '{}'",

@@ -48,23 +48,35 @@ void prefetch_headers(const SegmentStore& store, const SegmentScan& scan, const 
   }
 }
 
-void SegmentLoad::add_region(const ScanRequest& scan, const SegmentPosition& position,
-                             const Region& region) {
+void SegmentLoad::add_regions(const ScanRequest& scan, const SegmentPosition& position,
+                              const std::vector<Region>& regions) {
   const Dataset& dataset = *scan.dataset;
-  const IndexRange time = intersect_ranges(get_segment_region(dataset, position).time, region.time);
-  if (time.empty() || has_translated_extents(dataset) || memory_bytes_ > kMaxMemoryBytes) {
+  if (has_translated_extents(dataset)) {
     return;
   }
-  const SegmentScan segment =
-      describe_segment_scan(scan, position, find_extents(dataset, time).front());
-  for (const TileSpan& span : compute_read_layout(scan, region, {}).spans) {
-    const Region cells = intersect_regions(segment.shards.front().region,
-                                           {time, region.level_index, region.lat, span.lon});
-    if (!cells.empty()) {
-      parts_.push_back({segment, cells});
+  const IndexRange segment_time = get_segment_region(dataset, position).time;
+  const TimeExtent* last_extent = nullptr;
+  for (const Region& region : regions) {
+    const IndexRange time = intersect_ranges(segment_time, region.time);
+    if (time.empty() || memory_bytes_ > kMaxMemoryBytes) {
+      continue;
+    }
+    if (const TimeExtent& extent = find_extents(dataset, time).front(); &extent != last_extent) {
+      last_extent = &extent;
+      parts_.push_back({describe_segment_scan(scan, position, extent)});
       memory_bytes_ += estimate_segment_scan_bytes(scan);
     }
+    Part& part = parts_.back();
+    for (const TileSpan& span : compute_read_layout(scan, region, {}).spans) {
+      const Region cells = intersect_regions(part.scan.shards.front().region,
+                                             {time, region.level_index, region.lat, span.lon});
+      if (!cells.empty()) {
+        part.regions.push_back(cells);
+        memory_bytes_ += 2 * sizeof(Region);
+      }
+    }
   }
+  std::erase_if(parts_, [](const Part& part) { return part.regions.empty(); });
 }
 
 std::int64_t SegmentLoad::load_chunks(SegmentStore& store) const {
@@ -72,8 +84,10 @@ std::int64_t SegmentLoad::load_chunks(SegmentStore& store) const {
   ShardRanges ranges;
   for (const Part& part : parts_) {
     if (auto segment = LocalSegment::open(store, part.scan, [](const auto&, const auto&) {})) {
-      segment->set_region(part.cells);
-      segment->add_load_ranges(part.cells.time.begin, ranges);
+      for (const Region& cells : part.regions) {
+        segment->set_region(cells);
+        segment->add_load_ranges(cells.time.begin, ranges);
+      }
     }
   }
   for (const auto& [shard, shard_ranges] : ranges) {
@@ -93,9 +107,12 @@ bool SegmentLoad::needs_whole_shard(const ShardDescriptor& shard) const {
   std::vector<bool> is_needed(grid.get_chunk_count());
   for (const Part& part : parts_) {
     const auto match = std::ranges::find(part.scan.shards, shard.key, &ShardDescriptor::key);
-    if (match != part.scan.shards.end() &&
-        part.scan.get_expected_read(match - part.scan.shards.begin()) == ExpectedRead::all_layers) {
-      const ChunkGrid chunks(part.cells, shard.chunk_shape);
+    if (match == part.scan.shards.end() ||
+        part.scan.get_expected_read(match - part.scan.shards.begin()) != ExpectedRead::all_layers) {
+      continue;
+    }
+    for (const Region& cells : part.regions) {
+      const ChunkGrid chunks(cells, shard.chunk_shape);
       if (chunks.get_chunk_count() == grid.get_chunk_count()) {
         return true;
       }
@@ -118,8 +135,10 @@ std::int64_t SegmentLoad::load_files(SegmentStore& store) const {
       if (part.scan.get_expected_read(index) != ExpectedRead::nothing) {
         Shard& shard = shards[part.scan.shards[index].key];
         shard.descriptor = &part.scan.shards[index];
-        shard.header_read =
-            std::max(shard.header_read, choose_header_read(part.scan, index, part.cells));
+        for (const Region& cells : part.regions) {
+          shard.header_read =
+              std::max(shard.header_read, choose_header_read(part.scan, index, cells));
+        }
       }
     }
   }

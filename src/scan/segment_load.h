@@ -16,8 +16,9 @@ void prefetch_headers(const SegmentStore& store, const SegmentScan& scan, const 
 /// and larger disk requests than the readers would make.
 class SegmentLoad {
  public:
-  /// Adds the part of `region` that lies in the segment at `position`. Keeps no reference.
-  void add_region(const ScanRequest& scan, const SegmentPosition& position, const Region& region);
+  /// Adds the parts of `regions` that lie in the segment at `position`. Keeps no reference.
+  void add_regions(const ScanRequest& scan, const SegmentPosition& position,
+                   const std::vector<Region>& regions);
 
   /// Reads the chunks into the page cache, and returns the size of those that were not cached.
   /// Errors are left for the readers to find.
@@ -26,7 +27,7 @@ class SegmentLoad {
  private:
   struct Part {
     SegmentScan scan;
-    Region cells;
+    std::vector<Region> regions;
   };
 
   /// Returns true if the parts need nearly every chunk of `shard`.

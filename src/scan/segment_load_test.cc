@@ -26,7 +26,7 @@ class SegmentLoadTest : public testing::Test {
   std::int64_t load_columns(const std::vector<IndexRange>& lon_ranges) {
     SegmentLoad load;
     for (const IndexRange lon : lon_ranges) {
-      load.add_region(scan, key.position, {{0, 24}, 0, {0, 100}, lon});
+      load.add_regions(scan, key.position, {{{0, 24}, 0, {0, 100}, lon}});
     }
     return load.load_chunks(*local.store);
   }
@@ -58,6 +58,19 @@ TEST_F(SegmentLoadTest, LoadsAShardThatItsRegionsCoverOnce) {
   EXPECT_EQ(load_columns({{0, 400}}), 0);
 }
 
+TEST_F(SegmentLoadTest, LoadsHundredsOfRegionsOfOneStep) {
+  std::vector<Region> regions;
+  for (std::int64_t lon = 0; lon < 400; lon += 20) {
+    for (std::int64_t time = 0; time < 24; ++time) {
+      regions.push_back({{time, time + 1}, 0, {0, 100}, {lon, lon + 20}});
+    }
+  }
+  SegmentLoad load;
+  load.add_regions(scan, key.position, regions);
+
+  EXPECT_EQ(load.load_chunks(*local.store), file_bytes);
+}
+
 TEST_F(SegmentLoadTest, LoadsOnlyTheUpperLayerForAMaskThatEqualsIt) {
   Dataset dataset = make_dataset({24}, 100, 400, {{24, 100, 400}, {1, 100, 100}},
                                  {DataType::float64, DataType::int8});
@@ -72,8 +85,8 @@ TEST_F(SegmentLoadTest, LoadsOnlyTheUpperLayerForAMaskThatEqualsIt) {
     get_value(files.back().evict_cached_pages());
   }
   SegmentLoad load;
-  load.add_region({std::make_shared<Dataset>(dataset), {0, 1}, {{1, 4, HUGE_VAL, true}}}, {},
-                  {{0, 24}, 0, {0, 100}, {0, 400}});
+  load.add_regions({std::make_shared<Dataset>(dataset), {0, 1}, {{1, 4, HUGE_VAL, true}}}, {},
+                   {{{0, 24}, 0, {0, 100}, {0, 400}}});
 
   const auto size = static_cast<std::int64_t>(files[0].get_size());
   EXPECT_NEAR(load.load_chunks(*local.store), 0.5 * size, 0.02 * size);

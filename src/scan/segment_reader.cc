@@ -10,6 +10,7 @@
 #include "scan/extent_reader.h"
 #include "scan/layer_choice.h"
 #include "scan/read_layout.h"
+#include "scan/segment_load.h"
 #include "scan/segment_prefetcher.h"
 #include "scan/shared_scan.h"
 #include "scan/shared_steps.h"
@@ -46,6 +47,18 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   }
 
   void set_local_region(const Region& region) override { layout_.local_region = region; }
+
+  void load_regions(const std::vector<Region>& regions) override {
+    const Region& first = regions.front();
+    const BlockShape& shape = dataset_.layout.segment_shape;
+    const SegmentPosition position{first.time.begin / shape.time, first.level_index,
+                                   first.lat.begin / shape.lat, first.lon.begin / shape.lon};
+    if (SegmentStore* store = replicas_->find_local_store(position)) {
+      SegmentLoad load;
+      load.add_regions(scan_, position, regions);
+      std::ignore = load.load_chunks(*store);
+    }
+  }
 
   Status open_region(const Region& region) override {
     NEARCUT_RETURN_IF_ERROR(validate_region(region));

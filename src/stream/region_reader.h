@@ -38,6 +38,10 @@ class RegionReader {
   /// for remote reads of it. Precedes open_region().
   virtual void set_local_region(const Region& /*region*/) {}
 
+  /// May precede open_region() of the first of `regions`, which lie in the same shards. Reads their
+  /// chunks into the page cache at once, which takes fewer disk requests than one region at a time.
+  virtual void load_regions(const std::vector<Region>& /*regions*/) {}
+
   /// Starts a scan of `region`, in dataset indices. The region may cross segments, and `lon` is
   /// taken modulo the axis size on any grid.
   [[nodiscard]] virtual Status open_region(const Region& region) = 0;
