@@ -239,6 +239,26 @@ def test_python_waits_for_a_full_gateway_instead_of_retrying_a_failed_one():
     assert table.transfers[table.start_connection(now=3)].gateway_index == 0
 
 
+def test_python_judges_a_connection_only_by_those_that_shared_the_link_with_it():
+    partition_bytes = 400_000_000
+    layout = PartitionLayout(1, list(range(6)), is_time_innermost=False)
+    cursor = Cursor("", {}, partitions=layout)
+    table = PartitionTable(cursor, 5 * partition_bytes, connection_count=2, gateway_order=[0, 1])
+
+    def transfer_partition(start_time):
+        index = table.start_connection(start_time)
+        transfer = table.transfers[index]
+        transfer.value_bytes = transfer.transferred_bytes = partition_bytes
+        table.end_connection(index, Ending.COMPLETED, start_time + 1)
+
+    transfer_partition(start_time=1)
+    slow_index = table.start_connection(now=2)
+    assert table.handle_tick(cursor, now=9) == []
+
+    transfer_partition(start_time=9)
+    assert table.handle_tick(cursor, now=10) == [slow_index]
+
+
 def test_job_takes_one_slot_of_its_user(cluster, query, dataset_name):
     gateways = add_user(cluster, dataset_name, "--max-running-queries", 1)
     first, cursor = start_partitioned_job(gateways[0], query, "first")
