@@ -32,12 +32,23 @@ and a steady trickle would hold repair at its minimum. A commit's copies are not
 The minimum is 10 MiB/s per disk for both directions together, which at the cost above takes 13% of such a core. The loss of a rack alone cost 40 jobs 16%, a part of which
 the reference also has. **The prediction for 400 machines is thus 1.15 to 1.3, and it has not been measured there.**
 
-The price is durability. Under continuous scans, a repair takes ten times as long as at the earlier fixed rate, and the probability of a second failure during it
-grows alike. A minimum that rises with the time for which a repair has yielded would bound that. It was not built.
+With a fixed minimum (commit b0e91de9), a repair under continuous scans took ten times as long as at the earlier rate of 100 MiB/s, and the probability of a second failure
+during it grew alike. The minimum therefore doubles for every 5 minutes in which copies have yielded, up to ten times, and halves as fast otherwise. A reset at the first idle moment
+would keep it from ever rising on a busy cluster. A scan of 10 s sees 2% more. A repair of any length loses under 11 minutes against 100 MiB/s, which the unit test checks on a simulated clock;
+a node that both sends and receives shares that rate. The price is that after a quarter of an hour of saturation, scans of a one-core node are as slow as before.
 
 ## Measurements
 
-`./run bench repair scan` loses one of four racks of 12 nodes that share three cores. In one run each on a busy machine, the scan took 3.0 times as long as after the repair before, and 1.24 times now.
+`./run bench repair scan --seed 7` loses one of four racks of 12 nodes that share three cores, and verifies each answer. The builds ran alternately on a busy 32-core machine.
+Rates are those of all remaining nodes together.
+
+| | Before | Now, with the fixed minimum |
+|---|---|---|
+| The scan during the repair, over the scan after it, which takes 0.6 s | 2.68, 1.88, 2.92 | 0.92, 1.02, 1.07 |
+| Repair during the scan, MB/s | 330, 324, 431 | 74, 85, 65 |
+| Repair without queries, MB/s | 240, 421, 472 | 512, 609, 570 |
+
+While gaps of 10 ms counted as idle, instead of 50, one run gave 1.24 and 118 MB/s: each gap released all waiting copies.
 
 With 8 nodes on disks of 100 MiB/s, the scan took 1.12 and 1.14 times as long before, and 1.13 and 1.18 now, on a busy machine. The disk's classes already
 sufficed there, and the kernel limits reads and writes separately. With a minimum of 1 MiB/s, no node wrote over 2 MiB per half second until the scan's tail.

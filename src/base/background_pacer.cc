@@ -1,6 +1,7 @@
 #include "base/background_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/thread.h"
 
@@ -34,8 +35,9 @@ BackgroundPacer::Clock::time_point BackgroundPacer::schedule_transfer(std::uint6
   }
   const Clock::time_point start_time =
       std::clamp(state_->next_start_time, now - kMaxCredit, now + kMaxDelay);
-  const std::chrono::duration<double> duration(static_cast<double>(byte_count) /
-                                               static_cast<double>(min_bytes_per_second_));
+  const double bytes_per_second =
+      static_cast<double>(min_bytes_per_second_) * std::exp2(state_->rate_exponent);
+  const std::chrono::duration<double> duration(static_cast<double>(byte_count) / bytes_per_second);
   state_->next_start_time = start_time + std::chrono::round<Clock::duration>(duration);
   return std::max(start_time, now);
 }
@@ -54,7 +56,18 @@ void BackgroundPacer::wait_for_turn(Clock::time_point start_time,
   }
 }
 
+void BackgroundPacer::update_min_rate(Clock::time_point now) {
+  const Clock::time_point start_time = state_->update_time;
+  state_->update_time = now = std::max(now, start_time);
+  const Clock::time_point yield_end_time = std::clamp(state_->next_start_time, start_time, now);
+  const std::chrono::duration<double> net_time =
+      (yield_end_time - start_time) - (now - yield_end_time);
+  state_->rate_exponent = std::clamp(state_->rate_exponent + net_time / kRateDoublingTime, 0.0,
+                                     std::log2(kMaxRateFactor));
+}
+
 bool BackgroundPacer::check_idle(Clock::time_point now) {
+  update_min_rate(now);
   const bool is_idle = state_->query_work_count == 0 && now >= state_->idle_time;
   if (is_idle) {
     state_->next_start_time = {};

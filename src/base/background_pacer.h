@@ -23,6 +23,11 @@ class BackgroundPacer {
   /// The gap between two tasks or replies of a query is not idle time.
   static constexpr std::chrono::milliseconds kMinIdleTime{50};
 
+  /// The minimum rate doubles for each such time in which transfers have yielded, and falls as fast
+  /// while they have not. A node that is always busy thus delays a repair by a bounded time.
+  static constexpr std::chrono::minutes kRateDoublingTime{5};
+  static constexpr double kMaxRateFactor = 10;
+
   /// With a `min_bytes_per_second` of 0, each transfer waits for kMaxDelay.
   explicit BackgroundPacer(std::uint64_t min_bytes_per_second)
       : min_bytes_per_second_(min_bytes_per_second) {}
@@ -42,9 +47,14 @@ class BackgroundPacer {
     std::size_t query_work_count = 0;
     Clock::time_point idle_time;
     Clock::time_point next_start_time;
+    /// The minimum rate is 2 to this power times the initial one, as of `update_time`.
+    double rate_exponent = 0;
+    Clock::time_point update_time;
   };
 
-  /// Requires the mutex. An idle node forgets its earlier transfers.
+  /// These require the mutex.
+  void update_min_rate(Clock::time_point now);
+  /// An idle node forgets its earlier transfers.
   [[nodiscard]] bool check_idle(Clock::time_point now);
 
   const std::uint64_t min_bytes_per_second_;

@@ -15,6 +15,16 @@ constexpr std::uint64_t kMinBytesPerSecond = 1000;
 /// Is later than the end of any query work of a test.
 Clock::time_point get_distant_time() { return Clock::now() + 1h; }
 
+/// Transfers as fast as `pacer` allows, advances `now` by `duration`, and returns the mean rate.
+double measure_rate(BackgroundPacer& pacer, Clock::time_point& now, std::chrono::seconds duration) {
+  constexpr std::uint64_t kTransferBytes = 100;
+  double byte_count = 0;
+  for (const auto end_time = now + duration; now < end_time; byte_count += kTransferBytes) {
+    now = pacer.schedule_transfer(kTransferBytes, now) + 5ms;
+  }
+  return byte_count / static_cast<double>(duration.count());
+}
+
 TEST(BackgroundPacerTest, AnIdleNodeDelaysNoTransfer) {
   BackgroundPacer pacer(kMinBytesPerSecond);
   const auto now = get_distant_time();
@@ -26,12 +36,27 @@ TEST(BackgroundPacerTest, AnIdleNodeDelaysNoTransfer) {
 TEST(BackgroundPacerTest, ABusyNodeKeepsTheMinimumRate) {
   BackgroundPacer pacer(kMinBytesPerSecond);
   const auto work = pacer.begin_query_work();
-  const auto first_time = get_distant_time();
-  auto now = first_time;
-  for (int index = 0; index <= 100; ++index) {
-    now = pacer.schedule_transfer(100, now) + 5ms;
-  }
-  EXPECT_NEAR(std::chrono::duration<double>(now - first_time).count(), 10, 0.05);
+  auto now = get_distant_time();
+
+  EXPECT_NEAR(measure_rate(pacer, now, 10s), kMinBytesPerSecond, 50);
+}
+
+TEST(BackgroundPacerTest, TheMinimumRateRisesWhileTransfersYieldAndFallsAfterwards) {
+  BackgroundPacer pacer(kMinBytesPerSecond);
+  const auto work = pacer.begin_query_work();
+  auto now = get_distant_time();
+  std::ignore = measure_rate(pacer, now, 295s);
+  EXPECT_NEAR(measure_rate(pacer, now, 10s), 2 * kMinBytesPerSecond, 50);
+
+  // The first hour loses under 11 minutes against the highest rate.
+  const double mean_rate = measure_rate(pacer, now, 3295s);
+  EXPECT_LT(3600 - mean_rate * 3295 / (10 * kMinBytesPerSecond), 660);
+  EXPECT_NEAR(measure_rate(pacer, now, 10s), 10 * kMinBytesPerSecond, 50);
+
+  now += 5min;
+  EXPECT_NEAR(measure_rate(pacer, now, 2s), 5 * kMinBytesPerSecond, 150);
+  now += 15min;
+  EXPECT_NEAR(measure_rate(pacer, now, 10s), kMinBytesPerSecond, 50);
 }
 
 TEST(BackgroundPacerTest, NoTransferWaitsBeyondTheMaximumDelay) {
