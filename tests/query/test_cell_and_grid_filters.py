@@ -122,6 +122,21 @@ def test_gradient_components_need_only_their_own_neighbours(cluster, source, lon
     assert not {"sst", "sst_gradient"} & set(result)
 
 
+def test_components_of_a_variable_that_is_no_output_only_feed_later_filters(cluster, source):
+    filters = [
+        {"name": "gradient", "variables": ["sst"], "outputs": "components"},
+        {
+            "name": "derive",
+            "variable": "shear",
+            "expression": "sst_gradient_east - sst_gradient_north",
+        },
+    ]
+
+    result = run_filters(cluster, ["shear"], filters)
+
+    assert {name for name in result if name.startswith("s")} == {"shear"}
+
+
 def test_stride_matches_slicing(cluster, source):
     step = {"name": "stride", "time": 4, "lat": 7, "lon": 11}
 

@@ -230,7 +230,10 @@ Result<std::vector<std::size_t>> bind_gradient(const GradientParameters& paramet
   for (const std::size_t index : indices) {
     for (const GradientPart part : parameters.list_parts()) {
       schema.variables.push_back(describe_gradient(schema.variables[index], part));
-      schema.variables.back().is_output = parameters.outputs != "input";
+      // A component keeps the role of its variable.
+      if (part == GradientPart::magnitude) {
+        schema.variables.back().is_output = parameters.outputs != "input";
+      }
     }
     schema.variables[index].is_output =
         parameters.outputs == "input" || parameters.outputs == "both";
