@@ -26,7 +26,7 @@ CPU seconds of all nodes for that query, as means of three runs on a 32-core mac
 |---|---|
 | Before | 7.9 |
 | Sorting networks, and smoothing in lanes (one change) | 3.7 to 4.0 |
-| Fields stored by day instead of by row, so that the later passes read them in order | 3.5 to 3.8, which is within the noise |
+| Fields stored by day instead of by row, so that the later passes read them in order | 3.5 to 4.0, which is within the noise |
 
 The selection is now 21% of the time, and the rest is flat. A tile has 2,400 cells, because a cell holds 10 kB. That is a twelfth of a
 chunk, so each chunk is fetched by several tasks, three times each. The same cost keeps the planner from making more than 12 tasks.

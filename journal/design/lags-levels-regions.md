@@ -77,6 +77,7 @@ partial could be reused and no saved dataset refreshed.
 
 The [earlier fuzzer of the analysis filters](differential-fuzzing.md), extended by these filters, compared 1,889 chains on seeds 84000 to 86009, with all calendars,
 gaps and corrections. It skipped the cases in which that copy's model predates A6, A15, A21 and A30, and registered filters after `reduce_levels`, which see the
-middle of the layers as their level. Two chains differed, both in the longitudes of a bilinear `regrid` in a box of 359 degrees. They were not traced further.
+middle of the layers as their level. Two chains differed, both in the longitudes of a bilinear `regrid` in a box of 359 degrees. The further cells lie in the box
+modulo 360, which that model ignores.
 
 xarray decodes a missing time as 1970-01-01 in calendars that need cftime, which `time_of_max` exposed. `to_xarray()` restores the missing values; a file cannot.
