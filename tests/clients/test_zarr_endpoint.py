@@ -1,6 +1,5 @@
 """The Zarr endpoint, through xarray, GDAL and R."""
 
-import contextlib
 import json
 import os
 import re
@@ -126,6 +125,7 @@ def test_reader_keeps_its_steps_after_appends_and_its_version_after_a_correction
     assert_store_equals(
         open_store(gateways[0], dataset_name), cluster.query({"dataset": dataset_name})
     )
+    assert open_store(gateways[0], dataset_name, chunks={}).sst.data.npartitions <= 4
     response = gateways[0].send_request("GET", f"/zarr/{dataset_name}/sst/.zarray")
     assert response.status == 412 and f"{dataset_name}@3" in response.read().decode()
 
@@ -256,8 +256,12 @@ def test_reads_during_corrections_have_one_version_or_fail(
     def read_until_finished(gateway):
         reads = []
         while not writer.done():
-            with contextlib.suppress(ValueError):
+            try:
                 reads.append(read_versions(gateway))
+            except ValueError as error:
+                assert "reshape" in str(error)
+            except aiohttp.ClientResponseError as error:
+                assert error.status == 410
         return [*reads, read_versions(gateway)]
 
     publish_version(1)

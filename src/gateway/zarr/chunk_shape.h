@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <vector>
 
 // The chunk shapes of the Zarr endpoint. A chunk request states no version, but a reader refuses a
@@ -11,9 +10,6 @@
 namespace nearcut {
 
 using ArrayShape = std::vector<std::int64_t>;
-
-/// The size of an axis that appends may extend, so that its chunks must not depend on its size.
-inline constexpr std::int64_t kUnboundedSize = std::numeric_limits<std::int32_t>::max();
 
 /// Two revisions can have chunks of equal size only if their difference is a multiple of this.
 inline constexpr std::int64_t kRevisionPeriod = 4092;

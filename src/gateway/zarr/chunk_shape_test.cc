@@ -11,7 +11,7 @@ namespace {
 constexpr std::int64_t kMaxCellCount = 1'040'000;
 
 TEST(ChunkShapeTest, KeepsThePreferredShapeInTheFirstRevision) {
-  EXPECT_EQ(choose_chunk_shape({{kUnboundedSize, 720, 1440}, {1, 720, 1440}, kMaxCellCount}),
+  EXPECT_EQ(choose_chunk_shape({{9, 720, 1440}, {1, 720, 1440}, kMaxCellCount}),
             (ArrayShape{1, 720, 1440}));
   EXPECT_EQ(choose_chunk_shape({{9, 18000, 36000}, {1, 1000, 1200}, kMaxCellCount}),
             (ArrayShape{1, 1000, 600}));
@@ -36,21 +36,23 @@ TEST(ChunkShapeTest, GivesNoTwoRevisionsChunksOfEqualBytes) {
   }
 }
 
-TEST(ChunkShapeTest, KeepsTheChunksOfLaterRevisionsLargeAndMostlyFilled) {
+TEST(ChunkShapeTest, KeepsTheChunksOfLaterRevisionsFewAndMostlyFilled) {
   const std::vector<std::pair<ArrayShape, ArrayShape>> shapes = {
-      {{kUnboundedSize, 180, 360}, {16, 180, 360}},
-      {{kUnboundedSize, 720, 1440}, {1, 720, 1440}},
-      {{kUnboundedSize, 18000, 36000}, {1, 1000, 1000}}};
+      {{512, 25, 53}, {512, 25, 53}},
+      {{16, 180, 360}, {16, 180, 360}},
+      {{1, 720, 1440}, {1, 720, 1440}},
+      {{1, 18000, 36000}, {1, 1000, 1000}}};
   for (const auto& [array_shape, preferred_shape] : shapes) {
     for (std::int64_t revision = 2; revision < 300; ++revision) {
       const ArrayShape shape =
           choose_chunk_shape({array_shape, preferred_shape, kMaxCellCount, revision});
-      EXPECT_GE(count_cells(shape), 50'000) << revision;
-      const auto get_padded_size = [&](std::size_t axis) {
-        return (array_shape[axis] + shape[axis] - 1) / shape[axis] * shape[axis];
-      };
-      EXPECT_LE(get_padded_size(1) * get_padded_size(2), 4 * array_shape[1] * array_shape[2])
+      std::int64_t chunk_count = 1;
+      for (std::size_t axis = 0; axis < shape.size(); ++axis) {
+        chunk_count *= (array_shape[axis] + shape[axis] - 1) / shape[axis];
+      }
+      EXPECT_LE(chunk_count * count_cells(preferred_shape), 8 * count_cells(array_shape))
           << revision;
+      EXPECT_LE(chunk_count * count_cells(shape), 3 * count_cells(array_shape)) << revision;
     }
   }
 }

@@ -18,7 +18,7 @@ namespace nearcut {
 namespace {
 
 constexpr std::int64_t kMaxCoordinateCellCount = 32768;
-constexpr std::int64_t kMaxChunkStepCount = 16384;
+constexpr std::int64_t kMaxChunkStepCount = 4096;
 constexpr const char* kCompressorName = "lz4";
 constexpr int kCompressionLevel = 5;
 /// The size of a scalar cannot encode a revision, so after the first it gets this dimension.
@@ -40,7 +40,8 @@ ArrayLayout choose_layout(const ZarrStore& store, ArrayShape shape, ArrayShape p
   }
   ChunkShapeRequest request{shape, std::move(preferred_shape), max_cell_count, store.revision};
   if (grows) {
-    request.array_shape.front() = kUnboundedSize;
+    // The chunks must not depend on the current size.
+    request.array_shape.front() = request.preferred_shape.front();
   }
   return {std::move(shape), choose_chunk_shape(request), has_scalar_dimension};
 }

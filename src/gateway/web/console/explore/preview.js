@@ -68,7 +68,9 @@ function createTileLayer(path, parameters, nativeZoom, pageSignal) {
 
 function createTimeSlider(times, initialTime, onInput) {
   const max = times.length - 1;
-  const value = times.includes(initialTime) ? times.indexOf(initialTime) : max;
+  // A link may have only the date.
+  const initialIndex = times.findIndex((time) => time.startsWith(initialTime));
+  const value = initialIndex < 0 ? max : initialIndex;
   const control = createElement("input", { type: "range", max, value, "aria-label": "Time" });
   const label = createElement("output");
   const getTime = () => times[control.valueAsNumber] ?? "latest";

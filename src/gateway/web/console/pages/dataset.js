@@ -20,7 +20,7 @@ import { createRunPanel } from "../explore/run_panel.js";
 import { createSelectionForm } from "../explore/selection_form.js";
 import { formatBytes } from "../format.js";
 import { createRenderer, waitMilliseconds } from "../tasks.js";
-import { formatDatasetShape } from "./dataset_list.js";
+import { PIXEL_POSITION_NAMES, formatDatasetShape } from "./dataset_list.js";
 
 const DEBOUNCE_MILLISECONDS = 200;
 
@@ -43,15 +43,15 @@ function listBoxAxes(dataset, mapAxes) {
   return { lat: { first: south, last: north }, lon: { first: west, last: east }, ...dataset.axes };
 }
 
-/** Returns the quantities before the flags, and the positions of a swath's pixels last. */
-function sortVariableNames({ variables, variable_names, swath }) {
-  const isPosition = (name) => Boolean(swath) && ["lat", "lon", "time"].includes(name);
-  const getRank = (name) => 2 * isPosition(name) + variables[name].is_flag;
-  return variable_names.toSorted((left, right) => getRank(left) - getRank(right));
+/** Returns the quantities before the flags, and omits the positions of a swath's pixels. */
+function listVariableNames({ variables, variable_names, swath }) {
+  return variable_names
+    .filter((name) => !swath || !PIXEL_POSITION_NAMES.includes(name))
+    .sort((left, right) => variables[left].is_flag - variables[right].is_flag);
 }
 
 function createQueryEditor(dataset, axes, pageSignal) {
-  const variableNames = sortVariableNames(dataset);
+  const variableNames = listVariableNames(dataset);
   const boxAxes = listBoxAxes(dataset, axes);
   const link = openPageLink(dataset, Object.keys(boxAxes), pageSignal);
   const selection = createSelectionForm(boxAxes, variableNames, link.query, updateQuery);

@@ -26,8 +26,10 @@ const PLACEHOLDERS = {
   East: 180,
 };
 
-export function formatDatasetShape({ shape }) {
-  if ("scan_line" in shape) {
+export const PIXEL_POSITION_NAMES = ["lat", "lon", "time"];
+
+export function formatDatasetShape({ shape, variable_names }) {
+  if (PIXEL_POSITION_NAMES.every((name, index) => variable_names[index] === name)) {
     return "swaths";
   }
   const names = AXIS_NAMES.filter((name) => name in shape);
