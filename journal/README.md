@@ -48,6 +48,7 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Large results](design/large-results.md)
 - [The memory bound of a query](design/memory-bound.md)
 - [Message batching](design/message-batching.md)
+- [Projected, rotated and curvilinear grids](design/native-grids.md)
 - [OPeNDAP: failed reads and speed](design/opendap.md)
 - [CSV and PNG beside NetCDF](design/output-formats.md)
 - [Layout of output files](design/output-layout.md)
