@@ -150,7 +150,7 @@ def test_match_ups_equal_xarray(examples, shell, temperatures):
     expected_series = temperatures.sel(lat=0.2, lon=-140.3, method="nearest")
     np.testing.assert_allclose(mooring.sst.squeeze(), expected_series, rtol=1e-6)
     matches = pd.read_csv(shell.home_directory / "matches.csv")
-    assert matches.sst.size == 2
+    assert list(matches["float"]) == [5904, 5905] and "sst" in matches
     assert_figure_is_drawn(shell.home_directory / "track.png")
 
 
