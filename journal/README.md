@@ -36,6 +36,7 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Filter kernels](design/filter-kernels.md)
 - [The fused path, and one arithmetic for the regrid](design/fused-path.md)
 - [Garbage collection deletes only what a record has ended](design/garbage-collection.md)
+- [Heatwave thresholds by sorting networks](design/heatwave-thresholds.md)
 - [Hedging remote reads](design/hedged-reads.md)
 - [Hot regions](design/hot-regions.md)
 - [Committing a version](design/ingest-commit.md)
@@ -45,9 +46,12 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Chunk order and the I/O scheduler](design/io-scheduler.md)
 - [The order of jobs on a large cluster](design/job-order.md)
 - [Job profiles](design/job-profile.md)
+- [Lags, levels and regions](design/lags-levels-regions.md)
 - [Large results](design/large-results.md)
+- [Map tiles and the console's map](design/map-tiles.md)
 - [The memory bound of a query](design/memory-bound.md)
 - [Message batching](design/message-batching.md)
+- [Named inputs and coordinates](design/named-inputs.md)
 - [Projected, rotated and curvilinear grids](design/native-grids.md)
 - [OPeNDAP: failed reads and speed](design/opendap.md)
 - [CSV and PNG beside NetCDF](design/output-formats.md)
@@ -61,10 +65,12 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Placement groups and repair](design/placement-groups.md)
 - [Adaptive placement](design/placement.md)
 - [Plans within the memory budget](design/plan-memory.md)
+- [Filters in Python](design/python-filters.md)
 - [Intended values in queries](design/query-semantics.md)
 - [Recovery of running queries](design/recovery.md)
 - [A canonical order of sums](design/reduction-order.md)
 - [Registered filters](design/registered-filters.md)
+- [Repair yields to queries](design/repair-pacing.md)
 - [The syncs of a repair](design/repair-syncs.md)
 - [Three replicas, shares by capacity, and two racks](design/replica-pools.md)
 - [Memory of HTTP requests and responses](design/request-memory.md)
@@ -74,6 +80,7 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Revocation without a dependency on etcd](design/revocation.md)
 - [Saved datasets: axes, access, quotas, usage and refresh](design/saved-datasets.md)
 - [Prefetching queued scans](design/scan-prefetch.md)
+- [Search, and GeoTIFF](design/search-and-geotiff.md)
 - [Shard files and their reads](design/segment-reads.md)
 - [Shard format 3](design/shard-format-3.md)
 - [Sharing filters between the members of a scan](design/shared-prefixes.md)
@@ -82,15 +89,18 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Small reads on busy disks](design/small-reads.md)
 - [The source profile](design/source-profile.md)
 - [The strip codec and the reader of format 2](design/strip-codec.md)
+- [Swaths](design/swaths.md)
 - [Synthetic data](design/synthetic-data.md)
 - [Slow and silent nodes](design/tail-latency.md)
 - [Planning reductions over periods](design/time-reductions.md)
 - [Long tracks](design/track-queries.md)
 - [Transport and HTTP](design/transport.md)
 - [Conditional writes, ownership and restore](design/write-tokens.md)
+- [The Zarr endpoint](design/zarr-endpoint.md)
 
 ## Measurements
 
+- [Studies with the built-in filters](measurements/analysis-studies.md)
 - [Baseline](measurements/baseline.md)
 - [1,000 nodes on separate machines](measurements/catalog-on-separate-machines.md)
 - [The cold archive on separate machines](measurements/cold-archive.md)
@@ -107,6 +117,7 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Detailed benchmarks of release 0.1.0](measurements/release-0.1.0-benchmarks.md)
 - [Runs of release 0.1.0](measurements/release-0.1.0-runs.md)
 - [Large clusters with release 0.1.0](measurements/release-0.1.0-scale-runs.md)
+- [A rack's repair and 40 jobs on 60 machines](measurements/repair-on-60-machines.md)
 - [The independent check of corrections, format 2 and disk faults](measurements/round-2-check.md)
 - [Sanitizers and fuzzers](measurements/sanitizers.md)
 - [The brief's loads, scaled down to one machine](measurements/scaled-down-loads.md)

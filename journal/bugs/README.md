@@ -186,6 +186,7 @@
 - [SP1: a stored correction misread a later file of another encoding](sp1-stored-corrections.md)
 - [SP2: a float64 file took the decimal rule from float32 steps](sp2-widened-float32.md)
 - [SP3: an append unpacked its steps beside stored ones that were not](sp3-unapplied-slope.md)
+- [Two executions of a filter in one result segment](spliced-executions.md)
 - [TA1: `convert_units` skipped variables that are no outputs (with TA2)](ta1-unconverted-operands.md)
 - [TA10: a second regrid depended on the longitude convention](ta10-regrid-after-crop.md)
 - [TA11: a trend was converted with the tropical year](ta11-year-of-trend.md)

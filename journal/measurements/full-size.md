@@ -81,4 +81,7 @@ From 1,000 users on the second client, through Python. The jobs took 34.4 to 35.
 5. **`generate` took 16.5 minutes,** against 13. Most nodes idled for two minutes before the copying, and for about five after it, while the slowest one copied at 15 MB/s.
 6. 404 nodes that started together were all ready after 9 s with members of two cores. 1,200 users were added during the ingest, and no group moved.
 
+Later analysis of the same records refuted two of these statements. The scan during the repair waited for [processors, not links](../design/repair-pacing.md), and the second without
+a response belongs to the run with a real fault; the [other reconnections](../design/false-suspicion.md) had two different causes.
+
 The run cost 356 core-hours, of which about 180 went to the start and the data.
