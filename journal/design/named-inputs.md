@@ -48,6 +48,22 @@ CPU seconds of the cluster for the standard deviation of 1.9 GB (ten years at 0.
 | Less the monthly climatology, computed in the query | `in_tasks` | 3.35 |
 | After the filter `anomaly`, for comparison | | 3.59 |
 
+## Studies
+
+`./run bench operations --parts studies --scales 1 10`, three runs with the cluster, the client and Dask pinned to 4 cores of a busy 32-core machine. No idle machine was measured. Each study is one query with
+`"cache": false`, equals xarray, and delivers at most 1.0 times its answer's bytes. The peer reads uncompressed Zarr, and Dask's threads were faster than its processes. The target is 5.
+
+| Study | 0.19 GB: median seconds, peer's | Speedup in each run | 1.9 GB: median seconds, peer's | Speedup in each run |
+|---|---|---|---|---|
+| `saved_climatology` | 0.13, 1.17 | 8.3, 9.6, 11.2 | 0.65, 12.9 | 19.1, 22.4, 21.6 |
+| `shelf_mask` | 0.07, 0.72 | 9.0, 10.0, 11.0 | 0.49, 7.3 | 16.8, 14.7, 14.9 |
+| `sea_level_correlation`, one of the ten years | 0.09, 0.58 | **3.6**, 8.1, 9.8 | 0.64, 7.5 | 13.9, 11.2, 12.4 |
+| `nino_regression` | 0.29, 1.04 | **3.8, 3.6, 4.0** | 1.35, 12.0 | 8.1, 8.9, 11.4 |
+
+Both misses are queries of one task, so they use one of the four cores. A regression with `lags` reads the whole series of its cells, and dividing the small grid would repeat those reads: the planner declines that even with 2.5 times the
+reducer's declared cost. The same data has four tasks in time without `lags`. With a series as the covariate, each lag could shift the series instead, and merge in the [canonical order](reduction-order.md) like any reduction.
+That needs a reducer with one covariate per lag, and is not built.
+
 ## Costs that remain
 
 - The join and the coordinates have no normal form, so their partials are keyed by the computation id. A repeated query is served from the store, but another box or a longer series is not. `refresh` does recompute only the affected steps.
