@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import xarray as xr
 
+from harness.cluster import wait_until
 from harness.gateway import list_gateway_clients
 from harness.swaths import Instrument, make_granule, write_granule
 from harness.testing.detached_jobs import assert_same_result, write_query, write_result
@@ -48,6 +49,19 @@ def test_refreshed_and_cached_results_equal_new_runs(
             actual = write_result(cluster, "query", *arguments)
             assert_same_result(actual, expected, has_attributes=False)
     assert partial_count >= 3
+
+
+def test_repeated_main_job_reuses_its_partials(cluster, orbits):
+    query = make_binning_query(orbits.name, resolution=15)
+    query["filters"].append({"name": "reduce_time"})
+    expected = cluster.query(query)
+
+    def is_reused():
+        result, statistics = cluster.query_with_statistics(query | {"cache": True})
+        xr.testing.assert_equal(result, expected)
+        return statistics["cached_bytes"] > 0
+
+    wait_until(is_reused, "the query has reused a partial")
 
 
 def test_many_appends_keep_every_pixel(cluster, dataset_name, tmp_path):
