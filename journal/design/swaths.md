@@ -72,5 +72,5 @@ Every tile has a shard of at least 12 KiB for each variable, even without a pixe
 
 - Omit the shards of tiles without footprints. Repair, scrubbing and the commit would have to read the footprints to know which files to expect.
 - Keep the footprints of old segments in blobs. Ten years of one scanner have a million pages, whose metadata no node of today's sizes holds.
-- Give binned streams a [reuse key](reuse-keys.md) from their footprints. Today only the same query on the same version reuses partials.
+- Keep binned days in the [partial store](partial-store.md). It has only the partials of reductions, since its entries of regridded steps assume one stored step for each.
 - A target of 0.05 degrees divides the tiles for lack of memory, and reads the data 2.2 times.

@@ -1,5 +1,6 @@
 """Saved, cached and shared results of a swath follow its late and reprocessed granules."""
 
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -51,17 +52,47 @@ def test_refreshed_and_cached_results_equal_new_runs(
     assert partial_count >= 3
 
 
-def test_repeated_main_job_reuses_its_partials(cluster, orbits):
-    query = make_binning_query(orbits.name, resolution=15)
+def make_mean_query(dataset_name, box=None, keep="quality_level >= 2"):
+    query = make_binning_query(
+        dataset_name, "sst", [{"name": "mask", "keep": keep}], box, resolution=30
+    )
     query["filters"].append({"name": "reduce_time"})
-    expected = cluster.query(query)
+    return query
 
-    def is_reused():
-        result, statistics = cluster.query_with_statistics(query | {"cache": True})
-        xr.testing.assert_equal(result, expected)
-        return statistics["cached_bytes"] > 0
 
-    wait_until(is_reused, "the query has reused a partial")
+def count_cached_bytes(cluster, query):
+    """Also asserts that the cache changes no bit."""
+    result, statistics = cluster.query_with_statistics(query | {"cache": True})
+    xr.testing.assert_equal(result, cluster.query(query | {"cache": False}))
+    return statistics["cached_bytes"]
+
+
+def test_partials_serve_other_versions_but_no_other_pixels(cluster, dataset_name, tmp_path):
+    """A run has 32 pages, which are 10.7 days."""
+    paths = write_hours(tmp_path, range(8, 800, 8))
+    cluster.run("ingest", dataset_name, *paths, "--segment-shape", "1,180,180")
+    query = make_mean_query(dataset_name)
+    hours = itertools.count(800, 8)
+
+    def is_reused_after_append():
+        count_cached_bytes(cluster, query)
+        cluster.run("ingest", dataset_name, *write_hours(tmp_path, [next(hours)]), "--append")
+        return count_cached_bytes(cluster, query) > 0
+
+    wait_until(is_reused_after_append, "a query has reused a partial of an earlier version")
+    for box in [
+        {"time": ["2020-01-01T12:00:00", "2020-01-30"]},
+        {"time": ["2020-01-12T12:00:00", "2020-01-30"]},
+        {"time": ["2020-01-01", "2020-01-15T12:00:00"]},
+        {"time": ["2020-01-01", "2020-01-22T12:00:00"]},
+        {"lat": [-80, 80]},
+        {"lon": [-170, 170]},
+    ]:
+        count_cached_bytes(cluster, make_mean_query(dataset_name, box))
+    count_cached_bytes(cluster, make_mean_query(dataset_name, keep="quality_level >= 4"))
+    for hour in (96, 100):
+        cluster.run("ingest", dataset_name, *write_hours(tmp_path, [hour], seed=1), "--update")
+        count_cached_bytes(cluster, query)
 
 
 def test_many_appends_keep_every_pixel(cluster, dataset_name, tmp_path):

@@ -148,8 +148,11 @@ class PartialCache final : public StageCache {
     const auto identity = time_reduction_ != nullptr
                               ? StreamIdentity::identify_stream(plan, *plan.merge_stage_index)
                               : std::nullopt;
-    if (identity) {
-      identity->write_chain(output_region_.level_index, form);
+    const auto bins = time_reduction_ != nullptr
+                          ? StreamIdentity::identify_binned_stream(plan, *plan.merge_stage_index)
+                          : std::nullopt;
+    if (identity || bins) {
+      (identity ? identity : bins)->write_chain(output_region_.level_index, form);
       form.add_values("reducer", plan.stages[*plan.merge_stage_index].normal_form);
     } else {
       form.add_values("query", plan.computation_id, plan.query_text);
@@ -160,6 +163,12 @@ class PartialCache final : public StageCache {
       identity->write_area(output_region_, form);
       for (const Region& region : input_regions_) {
         identity->write_steps(region.time, form);
+        time_reduction_->write_step_form(region.time, groups_.begin, form);
+      }
+    } else if (bins) {
+      write_region({{}, 0, output_region_.lat, output_region_.lon}, form);
+      for (const Region& region : input_regions_) {
+        bins->write_bins(region, form);
         time_reduction_->write_step_form(region.time, groups_.begin, form);
       }
     } else {

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "filters/regrid/weighted_mean.h"
+#include "filters/swath/pixel_scope.h"
 #include "grid/time_segments.h"
 #include "plan/computation_id.h"
 #include "stream/matchable_plan.h"
@@ -64,6 +65,24 @@ std::optional<StreamIdentity> StreamIdentity::identify_stream(const QueryPlan& p
     }
   }
   return StreamIdentity(plan, stream_index, weights);
+}
+
+std::optional<StreamIdentity> StreamIdentity::identify_binned_stream(const QueryPlan& plan,
+                                                                     std::size_t stream_index) {
+  if (plan.sources.size() != 1 || !plan.inputs.empty()) {
+    return std::nullopt;
+  }
+  bool is_binned = false;
+  for (const Stage& stage : std::span(plan.stages).first(stream_index)) {
+    const bool has_pixels = stage.input_schema->pixel_scope != nullptr;
+    if (has_pixels && stage.traits.resamples_cells) {
+      is_binned = true;
+    } else if (!stage.traits.is_cellwise ||
+               (!has_pixels && dynamic_cast<const MatchablePlan*>(stage.plan.get()) == nullptr)) {
+      return std::nullopt;
+    }
+  }
+  return is_binned ? std::optional(StreamIdentity(plan, stream_index, nullptr)) : std::nullopt;
 }
 
 std::optional<std::size_t> StreamIdentity::find_regrid_stage(const QueryPlan& plan) {
@@ -151,6 +170,27 @@ void StreamIdentity::write_steps(IndexRange time, NormalForm& form) const {
   for (const StoredSteps& steps : list_stored_steps(time)) {
     const IndexRange part = shift_range(intersect_ranges(steps.time, time), -steps.time.begin);
     form.add_values("steps", as_string_view(steps.digest), part.begin, part.end);
+  }
+}
+
+void StreamIdentity::write_bins(const Region& region, NormalForm& form) const {
+  const Pipeline pipeline{std::span(plan_->stages).first(stream_index_), region};
+  // With the normal forms, these determine the horizontal axes.
+  for (const Stage& stage : pipeline.stages) {
+    form.add_values("selection", stage.selection_form);
+  }
+  form.add_values("cells", region.lat.begin, region.lat.end, region.lon.begin, region.lon.end);
+  const Interval& box_time = pipeline.stages.front().input_schema->pixel_scope->box.time;
+  const Axis& periods = *pipeline.stages.back().plan->get_output_schema().grid.time;
+  for (std::int64_t step = region.time.begin; step < region.time.end; ++step) {
+    form.add_values("period", std::max(periods.lower_bounds[step], box_time.min),
+                    std::min(std::nextafter(periods.upper_bounds[step], -HUGE_VAL), box_time.max));
+  }
+  std::optional<Region> pages;
+  pipeline.visit_source_regions(
+      [&](const Region& source) { pages = extend_bounds(pages, source); });
+  if (pages) {
+    write_steps(pages->time, form);
   }
 }
 

@@ -30,6 +30,11 @@ class StreamIdentity {
   [[nodiscard]] static std::optional<StreamIdentity> identify_stream(const QueryPlan& plan,
                                                                      std::size_t stream_index);
 
+  /// Like identify_stream(), for a stream whose one regrid bins a swath. Of the result, only
+  /// write_chain() and write_bins() may be used.
+  [[nodiscard]] static std::optional<StreamIdentity> identify_binned_stream(
+      const QueryPlan& plan, std::size_t stream_index);
+
   /// Returns the index of the stage that regrids, if the stream after it has an identity.
   [[nodiscard]] static std::optional<std::size_t> find_regrid_stage(const QueryPlan& plan);
 
@@ -41,6 +46,9 @@ class StreamIdentity {
   void write_area(const Region& region, NormalForm& form) const;
   /// Writes the stored values of the steps `time`.
   void write_steps(IndexRange time, NormalForm& form) const;
+
+  /// Writes the box, the cells and periods of `region`, and the stored values of their pages.
+  void write_bins(const Region& region, NormalForm& form) const;
 
   /// Returns those that overlap `time`, in order.
   [[nodiscard]] std::vector<StoredSteps> list_stored_steps(IndexRange time) const;
