@@ -51,6 +51,7 @@
 - [C7: the xarray engine could not read year 0](c7-year-zero.md)
 - [C8: OPeNDAP readers got fill values as data](c8-opendap-attributes.md)
 - [C9: the console dropped a step at a blank time bound](c9-console-blank-time.md)
+- [A gateway served the previous version after a job was shown as completed](completed-job-before-lease-expiry.md)
 - [E1: a cut in front of two masks crashed the storage nodes](e1-cut-between-masks.md)
 - [E2 = C4: the int64 fill value counted as data](e2-int64-fill-value.md)
 - [E3: `hypot` overflowed and underflowed](e3-hypot-range.md)

@@ -200,6 +200,13 @@ Status NodeCatalogLease::publish_cache() {
   return publish_writes().and_then([&] { return check_write_retained(label.write_id); });
 }
 
+Status NodeCatalogLease::announce_cache() {
+  NEARCUT_RETURN_IF_ERROR(publish_cache());
+  // A publication is complete before its publisher has notified the holders.
+  protocol_.notify_holders(*get_view());
+  return {};
+}
+
 nanoseconds NodeCatalogLease::get_time() {
   timespec time{};
   ::clock_gettime(CLOCK_BOOTTIME, &time);

@@ -32,6 +32,7 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   [[nodiscard]] Status confirm_catalog() override;
   [[nodiscard]] Status publish_writes() override;
   [[nodiscard]] Status publish_cache() override;
+  [[nodiscard]] Status announce_cache() override;
 
   [[nodiscard]] bool is_witness() { return protocol_.is_witness(); }
 

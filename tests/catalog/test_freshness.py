@@ -16,6 +16,7 @@ from harness.network import can_create_namespaces
 from harness.reference import assert_bit_identical
 from harness.registered_filters import compile_filter
 from harness.replicas import list_shards
+from harness.testing.detached_jobs import submit_job, wait_for_job
 from harness.testing.ingest import make_source, write_netcdf
 
 QUERY = {"dataset": "sst", "variables": ["sst"]}
@@ -255,3 +256,32 @@ def test_writes_continue_after_most_witnesses_have_failed_one_after_another():
             wait_for_witnesses()
             # This returns once the replacement is complete.
             cluster.run("user", "rotate", "alice")
+
+
+def test_result_of_a_completed_job_is_visible_at_a_partitioned_gateway():
+    """The gateway is cut off just before the commit, so its lease outlasts the job."""
+    settings = {"disk_read_bytes_per_second": 2_000_000}
+    with enter_network_namespace(), start_cluster(settings=settings) as cluster:
+        options = ["--days", 32, "--resolution", 0.5, "--segment-shape", "2,180,360"]
+        cluster.run("generate", "sst", *options)
+        gateways, nodes = list_gateway_clients(cluster), cluster.get_nodes("compute")
+
+        def check_saved_dataset(name):
+            query = QUERY | {"filters": [{"name": "regrid", "resolution": 10}]}
+            job_id = submit_job(cluster, query, "--save-as", name)
+            job = wait_for_job(
+                cluster, job_id, lambda job: job["completed_fraction"] > 0.8, "the job nearly ends"
+            )
+            index = int(job["gateway"] == nodes[0]["id"])
+            gateway, path = gateways[1 - index], f"/v1/datasets/{name}"
+            with partition_node(cluster, nodes[index], cluster.get_nodes()):
+                # The status of an active job would wait for the partitioned gateway's report.
+                wait_until(lambda: gateway.send_request("GET", path).status == 200, "it commits")
+                with connect_to_gateway(cluster, 1 - index) as client:
+                    client.job(job_id).wait_until_finished()
+
+                assert gateways[index].send_request("GET", path).status in (200, 503)
+
+        for number in range(3):
+            cluster.wait_until_healthy()
+            check_saved_dataset(f"saved{number}")

@@ -25,6 +25,11 @@ class CatalogLease {
   /// Call this before deleting files. After success, every write that the cache had before the call
   /// survives a rollback of etcd and the restore. Only reads etcd if they are already published.
   [[nodiscard]] virtual Status publish_cache() = 0;
+
+  /// Call this before acknowledging a write that another request has committed, such as the result
+  /// of a detached job. Has the effect of publish_writes(), but only reads etcd if the cache is
+  /// already published.
+  [[nodiscard]] virtual Status announce_cache() = 0;
 };
 
 }  // namespace nearcut

@@ -118,6 +118,10 @@ class LeaseProtocol {
   /// See CatalogLease::publish_writes(). Also adapts the configuration to the members.
   [[nodiscard]] Status publish_writes();
 
+  /// Returns once each holder requires the last publication of `view`, or has lost the lease that
+  /// it had before the call.
+  void notify_holders(const LeaseView& view);
+
   /// Includes a former witness whose replacement is not complete.
   [[nodiscard]] bool is_witness();
 
@@ -142,7 +146,6 @@ class LeaseProtocol {
   [[nodiscard]] Status commit_publication();
   [[nodiscard]] Status complete_publication(const LeaseView& view);
   [[nodiscard]] Status store_on_witnesses(const LeaseView& view);
-  void notify_holders(const LeaseView& view);
 
   LeaseEnvironment& environment_;
   const NodeId node_id_;

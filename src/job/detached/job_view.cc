@@ -139,7 +139,7 @@ Result<Json> describe_detached_job(DetachedContext& context, JobSupervisor& supe
   const auto& finished = std::get<FinishedJobRecord>(record);
   // This acknowledges the commit, whose gateway may have failed before it published it.
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, context.data.get_catalog().read_snapshot());
-  NEARCUT_RETURN_IF_ERROR(context.node.catalog_lease.publish_cache());
+  NEARCUT_RETURN_IF_ERROR(context.node.catalog_lease.announce_cache());
   Json description = summarize_finished_job(*snapshot, finished);
   description["error"] = convert_text(finished.error_message());
   description["error_code"] = convert_text(finished.error_code());

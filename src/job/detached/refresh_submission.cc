@@ -60,6 +60,8 @@ Result<SubmittedRefresh> submit_refresh(DetachedContext& context, JobClient& cli
 
   SubmittedRefresh refresh{latest.version(), "", step_count};
   if (indices && indices->empty()) {
+    // This acknowledges the version of an earlier refresh, which may not be published yet.
+    NEARCUT_RETURN_IF_ERROR(context.node.catalog_lease.announce_cache());
     return refresh;
   }
   refresh.computed_step_count = step_count;
