@@ -48,6 +48,20 @@ In the third row, Numba's `nanargmax` was 37% of the samples, the kernel 27% (re
 The reads of a whole series grow with its length, as in [exact percentiles](exact-percentiles.md), and an arbitrary function has no radix
 selection to avoid that. A function that keeps the axis `level` runs once per level, because a region has one level.
 
+## On idle cores
+
+Three runs at commit 53eedcd3 on 8 cores of an idle 32-core machine, with `"cache": false` and verified answers. Times exclude the compilation, about
+1 s once per function, with which the small study would be slower than xarray.
+
+| Query | Seconds | Compared with | Its seconds | Ratio |
+|---|---|---|---|---|
+| Arithmetic of one cell and a time mean, 2 GB | 0.55, 0.49, 0.65 | C++ with AVX-512 | 0.55, 0.50, 0.65 | 0.99 to 1.03 |
+| The same with `exp` | 2.79, 2.72, 2.74 | C++ with glibc's `exp` | 1.80, 1.88, 2.04 | 0.64 to 0.75 |
+| Day of each year's maximum, 0.19 GB | 0.13, 0.18, 0.18 | Dask's `map_blocks` with `np.argmax`, on uncompressed Zarr with whole series in each chunk | 0.35, 0.48, 0.43 | **2.4 to 2.8** |
+| The same, 1.9 GB | 0.72, 0.63, 0.62 | | 3.61, 3.95, 2.84 | **4.6** to 6.3 |
+
+The target of 5 is missed on the small input, where the query's 0.4 to 0.6 CPU seconds keep only about three of the cores busy. Why was not measured.
+
 ## Nondeterminism
 
 A repeated execution computed the frames that the gateway already had, dropped them, and sent the rest. Only a client's resumption compared them.

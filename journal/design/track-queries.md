@@ -78,6 +78,21 @@ of tasks, and `explain` of 80,000 sparse positions took 23 CPU seconds. With one
 Linear weights snap to a centre only within 2 ulp of the stored coordinate. The coordinate tolerance of 1e-4 degrees would make about one random position in
 1,000 differ from SciPy.
 
+## Against xarray
+
+Three runs of `./run bench operations --parts studies` at commit 53eedcd3 on 8 cores of an idle 32-core machine, with verified answers. The positions are unsorted,
+in ten years of days. xarray indexes uncompressed Zarr, and decodes only the gathered cells.
+
+| Study | Positions, data | Seconds | CPU seconds | xarray's seconds | Speedup |
+|---|---|---|---|---|---|
+| Nearest | 10,000, 0.19 GB | 0.083 to 0.091 | 0.13 to 0.17 | 0.12 to 0.15 | **1.4 to 1.6** |
+| | 100,000, 1.9 GB | 0.55 to 0.63 | 1.5 to 1.8 | 1.2 to 1.3 | **2.0 to 2.2** |
+| 5 x 5 median | 10,000, 0.19 GB | 0.095 to 0.118 | 0.13 to 0.19 | 0.29 to 0.38 | **2.9 to 3.2** |
+| | 100,000, 1.9 GB | 0.62 to 0.79 | 1.6 to 2.0 | 2.9 to 3.3 | **4.1 to 4.6** |
+
+All miss the target of 5. The larger queries keep under three of the eight cores busy, so about 0.4 s is serial. By the profile above, that is probably the
+query's JSON and its planning, first on the gateway and then on the nodes. Positions in a binary part of the request, and a direct search on evenly spaced axes, would shorten both.
+
 ## A million positions
 
 | Option | Outcome |

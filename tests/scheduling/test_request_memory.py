@@ -16,6 +16,7 @@ from harness.cluster import start_cluster
 from harness.gateway import ResultStream, add_user, list_gateway_clients
 from harness.registered_filters import EXAMPLE_SOURCES, register_filter
 from harness.source_files import write_source_file
+from nearcut.xarray_result import load_result as load_stream
 
 MEBIBYTE = 2**20
 POSITION_COUNT = 100_000
@@ -48,8 +49,12 @@ def load_result(cluster, query):
     def check_deadline(_):
         assert time.monotonic() < deadline
 
-    with nearcut.connect(cluster.config_path) as client:
-        return client.query(query).to_xarray(progress=check_deadline)
+    # to_xarray() would divide many positions into several requests.
+    with (
+        nearcut.connect(cluster.config_path) as client,
+        client.query(query).stream(progress=check_deadline) as stream,
+    ):
+        return load_stream(stream)
 
 
 def draw_positions(sst, seed, count=POSITION_COUNT):

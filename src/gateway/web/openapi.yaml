@@ -1510,6 +1510,11 @@ components:
             input_count: {type: integer}
             halo: {type: integer}
             state_count: {type: integer, description: 0 for a streaming filter}
+            along: {enum: [time, level], description: The axis along which the filter gets whole series}
+            keeps_axis: {type: boolean}
+            omits_input_prefix: {type: boolean}
+            input_names: {type: array, items: *text}
+            used_coordinates: {type: array, items: *text}
             memory_bytes: {type: integer}
             code_bytes: {type: integer}
             code_sha256: *text
