@@ -246,6 +246,26 @@ def count_warm_days(sst):
     return len(warm_values) + 0 * sst[len(sst) if len(warm_values) == 2 else np.nanargmax(sst)]
 
 
+def test_integer_of_a_missing_value_is_missing(source):
+    def truncate_value(value):
+        return int(value)
+
+    @nearcut.define_filter(along="time", outputs=["integers"])
+    def convert_mean(sst, choice=0):
+        mean = np.nanmean(sst)
+        if choice == 0:
+            return round(mean)
+        if choice == 1:
+            return math.floor(mean)
+        return np.int64(mean) if choice == 2 else truncate_value(mean)
+
+    means = source.select().astype("float64").reduce_time().to_xarray().sst_mean
+    assert means.isnull().any()
+    for choice, expected in enumerate([np.round(means), *[np.floor(means)] * 3]):
+        result = source.select().apply(convert_mean, choice=choice).to_xarray()
+        np.testing.assert_array_equal(result.integers, expected)
+
+
 def test_exception_fails_the_query_with_its_line_and_cell(source):
     counts = (source.values > 295).sum("time")
     row, column = np.argwhere(counts.values == 1)[0]

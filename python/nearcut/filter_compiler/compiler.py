@@ -15,6 +15,7 @@ import numba
 
 from nearcut.filter_compiler import adapter
 from nearcut.filter_compiler.entry_point import format_text, write_block_loop, write_declaration
+from nearcut.filter_compiler.integer_conversions import register_conversion_checks
 from nearcut.filter_compiler.linker import ObjectFile, link_library
 from nearcut.filter_compiler.signature import Failure, Library, Signature
 
@@ -225,6 +226,7 @@ def compile_library(function_bytes: bytes, signature: Signature) -> Library | Fa
 
 if __name__ == "__main__":
     warnings.simplefilter("ignore")
+    register_conversion_checks()
     with contextlib.redirect_stdout(sys.stderr):
         outcome = compile_library(*pickle.load(sys.stdin.buffer))
     pickle.dump(outcome, sys.stdout.buffer)

@@ -13,6 +13,8 @@ from typing import Any
 
 # The version of Python or of these packages identifies their contents.
 VERSIONED_PACKAGES = ("numpy", "numba", "llvmlite")
+# The module to which restored functions belong.
+USER_MODULE_NAME = "filter"
 
 
 def list_global_names(code: types.CodeType) -> Iterator[str]:
@@ -36,7 +38,7 @@ def restore_function(code_bytes: bytes, defaults: tuple[Any, ...]) -> Any:
     # The adapter passes all arguments by position.
     code = code.replace(co_argcount=code.co_argcount + code.co_kwonlyargcount, co_kwonlyargcount=0)
     closure = tuple(types.CellType() for _ in code.co_freevars)
-    namespace = {"__builtins__": builtins, "__name__": "filter"}
+    namespace = {"__builtins__": builtins, "__name__": USER_MODULE_NAME}
     return make_dispatcher(types.FunctionType(code, namespace, None, defaults or None, closure))
 
 
