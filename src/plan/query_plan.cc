@@ -1,5 +1,7 @@
 #include "plan/query_plan.h"
 
+#include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -22,6 +24,11 @@
 
 namespace nearcut {
 namespace {
+
+/// The built-in filters whose names release 0.2.0 let users register, and which accept the numbers
+/// that are all the parameters of a registered filter. Other new filters refuse such a call.
+constexpr std::array<std::string_view, 3> kAmbiguousFilterNames = {"find_level", "reduce_levels",
+                                                                   "rolling_sum"};
 
 Status rewrite_query(BoundQuery& bound) {
   NEARCUT_RETURN_IF_ERROR(request_coverage_columns(bound));
@@ -52,7 +59,11 @@ class Planner {
  public:
   /// `parent` is the planner of the query of which this one's is a named input, or null.
   Planner(const PlanCatalog& catalog, PinnedVersions requested_versions, Planner* parent = nullptr)
-      : catalog_(catalog), requested_versions_(std::move(requested_versions)), parent_(parent) {}
+      : catalog_(catalog),
+        requested_versions_(std::move(requested_versions)),
+        parent_(parent),
+        has_earlier_plan_(parent != nullptr ? parent->has_earlier_plan_
+                                            : !requested_versions_.empty()) {}
 
   /// Returns a plan for finish_plan().
   Result<QueryPlan> plan_text(std::string_view query_text) {
@@ -108,11 +119,46 @@ class Planner {
     return dataset;
   }
 
+  /// Returns `builtin`, or the filter that an earlier release registered under its name.
+  Result<FilterDefinition> resolve_builtin_name(const FilterDefinition& builtin,
+                                                JsonObjectReader& parameters) const {
+    if (!catalog_.resolve_filter) {
+      return builtin;
+    }
+    // The copy keeps `version` out of the valid keys that errors list.
+    if (JsonObjectReader(parameters).find_member("version") != nullptr) {
+      const std::int64_t version = parameters.get_optional<std::int64_t>("version").value_or(0);
+      if (version == 0) {
+        return builtin;
+      }
+      return catalog_.resolve_filter(builtin.name, version).map_error([&](Error error) {
+        return error.code != ErrorCode::not_found
+                   ? error
+                   : Error{
+                         ErrorCode::invalid_argument,
+                         fmt::format(
+                             "filter '{}': unknown key 'version'; only registered filters have one",
+                             builtin.name)};
+      });
+    }
+    if (has_earlier_plan_ || std::ranges::count(kAmbiguousFilterNames, builtin.name) == 0) {
+      return builtin;
+    }
+    const Result<FilterDefinition> registered = catalog_.resolve_filter(builtin.name, std::nullopt);
+    if (!registered) {
+      return registered.error().code == ErrorCode::not_found ? builtin : registered;
+    }
+    return make_error(ErrorCode::invalid_argument,
+                      "filter '{}' is both built in and registered; add \"version\": {} for the "
+                      "registered filter, or \"version\": 0 for the built-in one",
+                      builtin.name, registered->version);
+  }
+
   Result<FilterDefinition> resolve_filter(const std::string& name, JsonObjectReader& parameters) {
     std::vector<std::string> builtin_names;
     for (const FilterDefinition& definition : get_builtin_filters()) {
       if (definition.name == name) {
-        return definition;
+        return resolve_builtin_name(definition, parameters);
       }
       builtin_names.push_back(definition.name);
     }
@@ -139,6 +185,8 @@ class Planner {
   const PlanCatalog& catalog_;
   PinnedVersions requested_versions_;
   Planner* const parent_;
+  /// Whether a gateway has accepted this query before, and so has checked its filter names.
+  const bool has_earlier_plan_;
   std::map<std::string, std::shared_ptr<const Dataset>> datasets_by_name_;
   QueryPlan plan_;
 };

@@ -13,7 +13,8 @@ namespace nearcut {
 /// Plans the query with the JSON `members`, such as `"variables": ["x"]`, on the dataset "main".
 /// Every dataset name resolves to a copy of `data`.
 [[nodiscard]] inline Result<std::shared_ptr<const QueryPlan>> plan_test_query(
-    const TestDataset& data, std::string_view filters, std::string_view members = "") {
+    const TestDataset& data, std::string_view filters, std::string_view members = "",
+    const decltype(PlanCatalog::resolve_filter)& resolve_filter = {}) {
   const auto resolve_dataset = [&](const std::string& name, std::optional<std::int64_t>) {
     Dataset dataset = data.dataset;
     dataset.name = dataset.uuid = name;
@@ -25,7 +26,7 @@ namespace nearcut {
   };
   return plan_query(fmt::format(R"({{"dataset": "main", "filters": [{}]{}{}}})", filters,
                                 members.empty() ? "" : ",", members),
-                    {resolve_dataset});
+                    {resolve_dataset, resolve_filter});
 }
 
 /// Returns all columns of the last stream. `members` may not have a box.
