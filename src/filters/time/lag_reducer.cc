@@ -87,11 +87,14 @@ class LagReducer final : public Filter {
     accumulator_ =
         allocate_moments(moments_, !settings_.reduction.step_weights.empty(),
                          region_.time.size() * region_.lat.size(), region_.lon.size(), arena);
+    const std::int64_t last_position = settings_.positions.back();
     variable_history_.allocate_steps(input_schema_.variables[variable_index_].column_type,
-                                     /*is_uniform=*/false, -settings_.lags[region_.time.begin],
+                                     /*is_uniform=*/false,
+                                     std::min(-settings_.lags[region_.time.begin], last_position),
                                      region_, arena);
     covariate_history_.allocate_steps(covariate.column_type, covariate.is_uniform,
-                                      settings_.lags[region_.time.end - 1], region_, arena);
+                                      std::min(settings_.lags[region_.time.end - 1], last_position),
+                                      region_, arena);
     pairs_.allocate_scratch(region_, covariate.is_uniform, arena);
     output_buffer_.allocate_rows(region_, arena);
   }

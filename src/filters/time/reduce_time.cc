@@ -215,11 +215,14 @@ FilterPlanResult create_lagged_plan(TimeReduction reduction, const std::vector<s
   const std::int64_t max_lag = std::max(-lags.front(), lags.back());
   NEARCUT_ASSIGN_OR_RETURN(auto positions,
                            compute_step_positions(arguments, max_lag + 1, "'lags'"));
-  if (max_lag > positions.back()) {
+  // A lag beyond the box has no pairs. If that holds for all, they are probably in another unit.
+  const std::int64_t shortest_lag =
+      std::ranges::min(lags, {}, [](std::int64_t lag) { return std::abs(lag); });
+  if (std::abs(shortest_lag) > positions.back()) {
     return make_error(
         ErrorCode::invalid_argument,
         "'lags' has {}, but the first and the last time step of the box are only {} steps apart",
-        lags.back() == max_lag ? max_lag : -max_lag, positions.back());
+        shortest_lag, positions.back());
   }
   schema.grid.time = std::make_shared<Axis>(
       Axis{.name = std::string(get_axis_name(AxisKind::lag)),
