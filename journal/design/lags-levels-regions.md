@@ -78,6 +78,7 @@ partial could be reused and no saved dataset refreshed.
 The [earlier fuzzer of the analysis filters](differential-fuzzing.md), extended by these filters, compared 1,889 chains on seeds 84000 to 86009, with all calendars,
 gaps and corrections. It skipped the cases in which that copy's model predates A6, A15, A21 and A30, and registered filters after `reduce_levels`, which see the
 middle of the layers as their level. Two chains differed, both in the longitudes of a bilinear `regrid` in a box of 359 degrees. The further cells lie in the box
-modulo 360, which that model ignores.
+modulo 360, which that model ignores. An independent tester (model) then compared 540 regrids of five datasets with release 0.2.0, by three methods, most of them in boxes of 358 to 360 degrees.
+Both refused the same 9. The others had the same longitudes and missing cells, and values within 4e-12 of their magnitude.
 
-xarray decodes a missing time as 1970-01-01 in calendars that need cftime, which `time_of_max` exposed. `to_xarray()` restores the missing values; a file cannot.
+xarray decodes a missing time as 1970-01-01 in calendars that need cftime, which `time_of_max` exposed. [Other units](../bugs/missing-time-as-epoch.md) prevent that.

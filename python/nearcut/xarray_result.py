@@ -13,6 +13,8 @@ from nearcut.position_batches import BatchedResult
 from nearcut.stream import ResultStream
 
 NON_ISO_EPOCH_PATTERN = re.compile(r"since(?! +[-+]?\d+(?:[-T]| \d| *$))")
+# kUndecodedTimeUnits of src/grid/time_units.h.
+UNDECODED_TIME_UNITS = "seconds SINCE 1970-01-01 00:00:00"
 
 # xarray imports Dask on first use, which fails if several threads do so at once. Here the import
 # lock of this module serializes them.
@@ -63,6 +65,15 @@ def decode_dataset(
     return dataset
 
 
+def decode_missing_times(variable: xr.Variable, **decode_options: Any) -> xr.Variable:
+    """Decodes a variable in UNDECODED_TIME_UNITS. With cftime, xarray cannot decode NaN."""
+    is_missing = np.isnan(variable.values)
+    filled = variable.fillna(0 if is_missing.all() else variable.min())
+    filled.attrs = variable.attrs | {"units": UNDECODED_TIME_UNITS.lower()}
+    decoded = xr.decode_cf(xr.Dataset({"times": filled}), **decode_options).variables["times"]
+    return decoded.where(~is_missing) if decoded.dtype.kind in "OM" else variable
+
+
 def load_result(stream: ResultStream | BatchedResult, **decode_options: Any) -> xr.Dataset:
     description = stream.read_description()
     arrays = {item.name: np.empty(description.shape, item.dtype) for item in description.variables}
@@ -72,8 +83,8 @@ def load_result(stream: ResultStream | BatchedResult, **decode_options: Any) -> 
     dataset = decode_dataset(
         description.coordinates | data, description.attributes, **decode_options
     ).load()
-    for name, values in arrays.items():
-        # With cftime, xarray decodes a missing time as the epoch.
-        if name in dataset and dataset[name].dtype == object:
-            dataset[name].values[np.isnan(values)] = np.nan
+    for name in arrays.keys() & dataset.keys():
+        variable = dataset.variables[name]
+        if variable.attrs.get("units") == UNDECODED_TIME_UNITS:
+            dataset[name] = decode_missing_times(variable, **decode_options)
     return dataset

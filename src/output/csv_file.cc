@@ -143,7 +143,7 @@ std::vector<std::vector<std::string>> escape_labels(const ResultDescription& des
 }
 
 bool holds_times(const ResultVariable& variable) {
-  return get_attribute<std::string>(variable.attributes, "units") == kTimeUnits &&
+  return is_time_units(get_attribute<std::string>(variable.attributes, "units")) &&
          variable.attributes.contains("calendar");
 }
 

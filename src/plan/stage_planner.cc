@@ -156,7 +156,7 @@ Status plan_result(std::optional<DataType> floating_point_type, QueryPlan& plan)
     }
     // float32 would round a time to two minutes.
     if (is_floating_point(variable.output_type) &&
-        get_attribute<std::string>(variable.attributes, "units") != kTimeUnits) {
+        !is_time_units(get_attribute<std::string>(variable.attributes, "units"))) {
       variable.output_type = floating_point_type.value_or(variable.output_type);
     }
     variable.column_type = variable.output_type;

@@ -2,6 +2,7 @@
 
 import json
 
+import cftime
 import numpy as np
 import pandas as pd
 import pytest
@@ -75,6 +76,15 @@ def test_lags_count_absent_steps(query, pair, name):
         fits = fit_lines(sst, shift_steps(wind, DAYS, lag))
         names = FIT_NAMES if name == "regression" else ("correlation", "count")
         assert_fits_match(result.sel(lag=lag), fits, names)
+
+
+def test_lags_beyond_the_box_have_no_pairs(query, pair):
+    sst, wind = pair
+
+    result = query.regression("wind", lags=[-100_000, -149, 0, 149, 150]).to_xarray()
+
+    for lag in result.lag.values:
+        assert_fits_match(result.sel(lag=lag), fit_lines(sst, shift_steps(wind, DAYS, lag)))
 
 
 @pytest.mark.parametrize("lags", [None, [-20, 0, 7]])
@@ -186,6 +196,31 @@ def test_missing_time_of_another_calendar_is_no_date(cluster, tmp_path):
 
     assert list(times.isnull().values.flat) == [True, False]
     assert times.values[0, 1].isoformat() == "2020-02-30T00:00:00"
+
+
+@pytest.mark.parametrize("is_last_missing", [False, True])
+def test_xarray_reads_a_missing_time_of_another_calendar_from_files(
+    cluster, tmp_path, is_last_missing
+):
+    last = np.nan if is_last_missing else 0
+    stored = np.float32([[np.nan, 1, last], [np.nan, 2, last]])
+    axes = {"time": [0, 59 + 13 / 86400], "lat": [0], "lon": [0, 1, 2], "calendar": "360_day"}
+    query = ingest_values(cluster, tmp_path, stored, **axes).select().reduce_time("time_of_max")
+    (tmp_path / "query.json").write_text(json.dumps(query.astype("float32").to_dict()))
+    for name in ("times.nc", "times.zarr", "times.csv"):
+        cluster.run("query", tmp_path / "query.json", "-o", tmp_path / name)
+    is_missing, expected = [True, False, is_last_missing], "2020-02-30T00:00:13"
+
+    for name in ("times.nc", "times.zarr"):
+        times = xr.load_dataset(tmp_path / name).sst_time_of_max
+        assert list(times.isnull().values.flat) == is_missing
+        assert (
+            cftime.num2date(times.values[0, 1], times.units, times.calendar).isoformat() == expected
+        )
+    assert pd.read_csv(tmp_path / "times.csv").sst_time_of_max[1] == expected
+    dates = query.to_xarray().sst_time_of_max
+    assert list(dates.isnull().values.flat) == is_missing
+    assert dates.values[0, 1].isoformat() == expected
 
 
 def test_cached_times_of_extremes_equal_uncached_ones(client, pair):

@@ -127,6 +127,17 @@ StreamVariable describe_slope(const StreamVariable& source, const Statistic& sta
   return make_difference_variable(std::move(slope));
 }
 
+/// Returns the units for coordinates of the time axis of `grid` in a variable with missing values.
+const char* choose_time_units(const Grid& grid) {
+  // datetime64[ns] spans 1677 to 2262.
+  constexpr double kMaxNumpySeconds = 9.2e9;
+  const bool fits_numpy =
+      (grid.calendar == Calendar::standard || grid.calendar == Calendar::proleptic_gregorian) &&
+      std::ranges::all_of(grid.time->values,
+                          [](double time) { return std::abs(time) < kMaxNumpySeconds; });
+  return fits_numpy ? kTimeUnits : kUndecodedTimeUnits;
+}
+
 /// Describes coordinates of the time axis, or of the axis that has replaced it.
 StreamVariable describe_time(const StreamVariable& source, const Statistic& statistic,
                              const Grid& grid) {
@@ -135,7 +146,7 @@ StreamVariable describe_time(const StreamVariable& source, const Statistic& stat
       source, statistic.name,
       fmt::format("{} of the {}", grid.time->name,
                   statistic.moment == Moment::time_of_min ? "minimum" : "maximum"),
-      has_dates ? kTimeUnits : "1");
+      has_dates ? choose_time_units(grid) : "1");
   if (has_dates) {
     variable.attributes["calendar"] = std::string(get_calendar_name(grid.calendar));
     variable.output_type = DataType::float64;
