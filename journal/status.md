@@ -1,7 +1,7 @@
 # Status of the targets of 0.3
 
 "Full size" is [one run on 400 machines](measurements/full-size.md) at commit 278dd47, with one figure per load unless several are given. "Locally" means
-processes on one 32-core machine, mostly beside other work; the linked entries have the methods.
+processes on one 32-core machine, mostly beside other work; the linked entries have the methods. "On 60 machines" is [a later, shorter run](measurements/repair-on-60-machines.md).
 
 ## 43: Layout and CI
 
@@ -12,7 +12,7 @@ processes on one 32-core machine, mostly beside other work; the linked entries h
 | `./run check` in 3 minutes | **Missed:** over 270 s under load | |
 | `.ci/run` under 25 minutes without caches; three consecutive passes | **Not shown.** One run in a fresh checkout took 34 minutes under load, and failed. With caches, an idle machine needs 13. | |
 | Record fields for pools and jobs; the `cache` pool | Met | |
-| A service class for `is_small` | Not reached | |
+| A service class for `is_small` | Not done | It has 57 files, and no third class has been needed |
 | Measure prefix sharing again | Met: it saves 8 to 20% of the CPU time, and stays | [Keys](design/reuse-keys.md) |
 
 ## 33: The brief's query
@@ -22,14 +22,14 @@ processes on one 32-core machine, mostly beside other work; the linked entries h
 | `nearcut job profile`, `./run bench full-size`; canonical order; one task per run | Met | [Profiles](design/job-profile.md), [order](design/reduction-order.md). Spatial tiles that are divided for memory, and registered reducers, still depend on the query. |
 | The brief's query in 68 s, verified | **Met at full size:** 27 and 34 s; 46 s in Python | |
 | The same with a gateway and a storage node lost at 70% | Met at full size: 29 s | |
-| Monthly over whole-period means, 1.1 | **Missed** at full size: 1.19 (12.9 and 10.9 s) | Its storage nodes idle 17% of the time, against 10% |
+| Monthly over whole-period means, 1.1 | **Missed** at full size: 1.19 (12.9 and 10.9 s) | Partitions are [now equal](design/partitions.md). On 60 machines: 1.04 to 1.13. |
 | No coordinator thread above half a core | Met over a whole run: 0.29. Single seconds reach 0.6. | |
 | Monthly means on hard disks, 1.15 times the limit | Met at full size: 1.05 for the bytes from disk. Real data, locally: 1.08 to 1.16. | [Requests](design/direct-reads.md) |
 | 40 uneven jobs, 1.25 times the limit | Met at full size: 1.09 | |
-| Their median job at 33% | **Missed** at full size: 48 to 52% | [A short job's scans also read for longer ones](design/job-order.md) |
+| Their median job at 33% | **Missed** at full size: 48 to 52% | After [changes of the order](design/job-order.md): 32% in simulation, and **45 to 48%** on 60 machines |
 | Their tail of 3%; no job over twice its equal share | Met at full size: 1.6%; met in simulation | |
-| No reconnection without a fault | **Missed** at full size: 0 to 9 per large load, for 172 | |
-| A scan during a rack's repair, 1.3 | **Missed** at full size: 7. The repair ended. | The cause is a guess |
+| No reconnection without a fault | **Missed** at full size: 0 to 9 per large load, for 172 | After [two fixes](design/false-suspicion.md): none in 28 loads on 60 machines |
+| A scan during a rack's repair, 1.3 | **Missed** at full size: 7. The repair ended. | [Repair now yields](design/repair-pacing.md): 0.9 to 1.1 locally, and 1.14 on 60 machines for one scan late in the repair |
 | 40 jobs on one tile, 1.5 | **Missed:** 5.2 on the first run; a repeat is 9 times as fast | [Sending the input costs as much as the job](design/hot-regions.md) |
 | Python's files at 0.8 of the command line | Not shown: 0.5 to 1.8 under load | [Partitions](design/partitions.md) |
 | Fault tests and simulations of partitions; clients of 0.2.0 | Met | |
@@ -56,7 +56,7 @@ On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), w
 | A new cluster: the same | Not recorded. At full size, 404 nodes were ready after 9 s. |
 | Idle: 0.3 cores per member | Met: 0.12 |
 | etcd paused or starved | Met: writes after 10 s and 2 s, and no move |
-| A rack leaves: no failed write, p99 of 2 s at 10 per second | **Missed:** 5.0 s at 3 per second, and 8.6 s at 10 without a fault. None failed. The nodes had 0.08 cores each. |
+| A rack leaves: no failed write, p99 of 2 s at 10 per second | **Missed:** 5.0 s at 3 per second, and 8.6 s at 10 without a fault. None failed. The nodes had 0.08 cores each. The storm of connections is fixed since, but the latency was not measured there again. |
 | A member is lost: the same | **Missed** with 150 local nodes: 2.4 s. Not run on separate machines. |
 | An ingest excludes no node and moves no group | Met at full size |
 | 10,000 users and 100,000 versions in 512 MiB | Met when idle: 63 MiB. Some passes and a relay's responses are outside the pools, and a restart is not `ready` for minutes. |
@@ -67,13 +67,13 @@ On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), w
 | Target | State | Evidence |
 |---|---|---|
 | Bound plan; the store; both kinds of entry; baselines; scans by generation; `explain`; `working-day` | Met. Tasks fetch the other replica's entries instead of going there. | [Keys](design/reuse-keys.md), [store](design/partial-store.md) |
-| A working day: twice the jobs, a third of the wait, 4 times 0.2.0 | **Missed:** 1.18, 0.55 and 1.3, on 640 days | An entry of a regrid by 5 is a quarter of the bytes that it replaces |
+| A working day: twice the jobs, a third of the wait, 4 times 0.2.0 | **Missed:** 1.18, 0.55 and 1.3, on 640 days | An entry of a regrid by 5 is a quarter of the bytes that it replaces. Admitting it at a second miss added 17% of disk traffic. |
 | The same query again: 20 times at a ratio of 10 or more | **Missed:** 9.8 at full size, where 74,000 tasks take 3.4 s; locally 7 to 27 from disk, and 77 from memory | |
 | At a ratio of 4: 5 times, or 1.3 times the delivery | Met: 6.5 locally; 29.6 s at full size, the time of its delivery | |
 | Another period, grouping, statistic or inner box: a tenth of the bytes | Met: 0.5% at full size, 1 to 5% locally. **Missed** for a box that cuts cells on four sides of a two-tile dataset: 103%. | |
 | After an append or correction, 3% | Met locally: 0.7% and 2.2% | |
-| Jobs that share nothing, 3% slower | Met at full size on hard disks, for one job. **Missed** on cached data: 15 to 19% more CPU time. | |
-| Random sequences give equal bytes; access | Met, but the sequences run in one process. **The harness turns the cache off for most other tests.** | |
+| Jobs that share nothing, 3% slower | Met at full size on hard disks, for one job. **Missed** on cached data: about 12% more CPU time. | |
+| Random sequences give equal bytes; access | Met, but the sequences run in one process. Two fault tests under load have the cache on; most other tests turn it off. | |
 
 ## 37: Bytes and CPU time
 
@@ -88,16 +88,16 @@ On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), w
 | 4.5 times Numba, 60 times Dask | **Missed:** 2.3 and 27, not measured since the integer blocks | |
 | Storage 1.05; queries without a mask 1.1 | **Missed:** 1.06 to 1.17, and 1.41 for one real day of small shards; 1.0 to 1.3 | Parity takes at least 8 KiB per shard |
 | No page cache churn | Met: scans evict their own pages | [Small reads](design/small-reads.md) |
-| Fuzzers under sanitizers | Four ran for four minutes each. `scan_test` does not link with the preset `fuzz`. | |
+| Fuzzers under sanitizers | Four ran for four minutes each. The link error of `scan_test` with the preset `fuzz` is fixed, but that build was not repeated. | |
 
 **Slower than 0.2.0:** cached queries that read both layers run at 0.76 to 0.87 of its rate, and 16 overlapping jobs with mixed masks at 0.91.
-Seven of 73 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for memory.
+Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for memory.
 
 ## 38: Detached jobs
 
 | Target | State | Evidence |
 |---|---|---|
-| Detached jobs, saved datasets, grants, quotas, `usage`, the console | Met. No filter produces the axis `region` yet. | [Jobs](design/detached-jobs.md), [datasets](design/saved-datasets.md) |
+| Detached jobs, saved datasets, grants, quotas, `usage`, the console | Met | [Jobs](design/detached-jobs.md), [datasets](design/saved-datasets.md) |
 | The client is away: 1.05 scans; all processes are killed: 1.10 | Met: 0.97; 1.02 to 1.03 detached, and 1.09 to 1.12 attached | [Checkpoints](design/durable-checkpoints.md) |
 | Jobs with one result segment (H13) | **Missed** for a job of one task | |
 | Two nodes that share data are away | Met, but the job read 1.5 to 2.3 scans | |
@@ -110,7 +110,7 @@ Seven of 73 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused fo
 | Target | State | Evidence |
 |---|---|---|
 | Cold maps, p99 of 250 ms | **Missed** at full size: 292, for 1,046 | [Small reads](design/small-reads.md) |
-| The newest days, 100 ms; 200 ms with faults | At full size 92 with a filled store, and **138** with an empty one; **327** after the faults | A client waits 1 s for a silent gateway |
+| The newest days, 100 ms; 200 ms with faults | At full size 92 with a filled store, and **138** with an empty one; **327** after the faults | A wait of 250 ms for a moved task is [fixed since](design/false-suspicion.md) |
 | A cold series, 500 ms | Met at full size: 404 | |
 | The main jobs lose at most 15% | Met at full size: 7 to 10%; **16%** with the faults | |
 | The knee at 3,600 per second | Met: 4,283, but on a machine where 0.2.0 has 2,128, and with repeated queries | [Overload](design/overload.md) |
@@ -126,13 +126,44 @@ Seven of 73 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused fo
 |---|---|---|
 | Three replicas, five members, two racks, the status table, maintenance | Met in tests and simulation | [Pools](design/replica-pools.md) |
 | Unequal disks filled to 85% | Met on four nodes with 160 MiB in all | |
-| A disk of 12 is repaired 10 times as fast | **Missed:** 4 times, on a few megabytes. The rate is still fixed. | [Repair](design/disk-repair.md) |
+| A disk of 12 is repaired 10 times as fast | **Missed:** 6 to 7 times; the busiest source limits it to 10. Repair uses idle bandwidth. | [Repair](design/disk-repair.md) |
 | Yearly loss under 0.1% with two replicas; 0.001% with three | **Missed;** met by calculation | The same |
-| Backups retain their files | Not reached | |
+| Backups retain their files | Not reached | [A design](design/garbage-collection.md) |
 
-## 41, 42, 44
+## 41: Studies
 
-Not reached, except that filters have one descriptor each, datasets can hold every axis of a result (41), and the known issues have their own page (44).
+| Target | State | Evidence |
+|---|---|---|
+| Named inputs, coordinates, the new filters, match-ups, filters in Python; detection of nondeterminism | Met | [Inputs](design/named-inputs.md), [filters](design/lags-levels-regions.md), [Python](design/python-filters.md), [match-ups](design/track-queries.md) |
+| Each study is one query, equals xarray or SciPy, and delivers at most twice its answer | Met; the bytes of studies 16 and 17 were not checked | |
+| 5 times tuned xarray at both sizes | Met for studies 6, 7 and 18. **Missed** at the small size for 9 (in one of three runs), 10, 13 and 17, and at both for 4, 5, 8, 14, 15 and 16: 1.4 to 4.9. | [Figures and causes](measurements/analysis-studies.md); only 15 to 17 ran on an idle machine |
+| 2,000 regions in 1.5 scans | **Missed:** 1.7 to 5.8; in CPU time 1.44 to 3.4 | |
+| A Python filter of one cell at half the rate of C++ | Met: 0.64 to 1.03 | |
+| The seven recipes run in CI | Met | |
+| Each is in the differential fuzzer | **Partly:** inputs, match-ups and the filters have seeded differential tests of their own | |
+
+## 42: Other grids
+
+| Target | State | Evidence |
+|---|---|---|
+| Sea-ice extent | Met: within 0.5 km2 with the area file, and 100 km2 without | [Native grids](design/native-grids.md) |
+| Conservative regrid | Met: the integral within 1e-11; CDO within 0.005 K, a tolerance that was chosen after the comparison | It runs at 0.8 to 1.2 times the rate of SciPy with ready weights |
+| The main job on real swaths equals NumPy | Met for AMSR2, MODIS, ASCAT and Jason-1 | [Swaths](design/swaths.md) |
+| 10 times pyresample | Met: 74 times, and 10 times NumPy with Dask | |
+| Stored bytes, 1.2 times NetCDF | Met on generated orbits (0.75), ASCAT and Jason-1. **Missed** on single cut granules: 1.9 and 4.8. | An empty tile takes 12 KiB |
+| Fault tests, memory tests, saved datasets | Met. A result of pixels cannot be saved. | |
+
+**Limit of the design:** every node holds 1 kB of metadata per page of a swath, so ten years of MODIS would not fit.
+
+## 44: Other tools and the manual
+
+| Target | State | Evidence |
+|---|---|---|
+| Zarr, tiles, the console's map, search, GeoTIFF | Met. GDAL stood in for QGIS. | [Zarr](design/zarr-endpoint.md), [tiles](design/map-tiles.md), [search](design/search-and-geotiff.md) |
+| A failure is never read as fill values | Met, **except** that GDAL does so when it cannot connect | The server cannot prevent that |
+| A warm tile in 100 ms; a cold global view in 2 s | Met: 35 ms and 0.46 s. **Missed** for a day's first coarse tile at each gateway: 0.4 s. | |
+| Zarr at half the native rate | Met without Dask: 0.73 to 0.79. **Borderline** with it: 0.43 to 0.53. | |
+| The guide with figures; the README | Met: seven pages | |
 
 ## 45: Promises
 
@@ -145,8 +176,8 @@ and eight other bugs, which are fixed. One test is weaker than before: the bound
 | Detached jobs and saved datasets | 352 equal results and 248 refreshes | **`--save-as --replace` could replace ingested data and reset its access list;** an endless wait; a job that failed by a race |
 | Replica counts | 3,006 right answers; no rack, partition or etcd fault | An ingest of three replicas could commit two; maintenance could hide a second failure |
 
-A [review of the changed tests](measurements/test-review-of-reuse-jobs-and-pools.md) found five weaker ones. The largest gap is that no fault test under load has the cache on.
-The last changes to `tests/faults/test_detached_jobs.py` and `test_openapi.py` had no review. One of 1,300 simulation seeds (1206 at commit 83bc39d) refused a query with an unexplained full queue.
+A [review of the changed tests](measurements/test-review-of-reuse-jobs-and-pools.md) found five weaker ones.
+One of 1,300 simulation seeds (1206 at commit 83bc39d) refused a query with an unexplained full queue.
 
 Whole sanitizer runs, 100,000 seeds and the final run at full size are not reached. Six test files under ThreadSanitizer showed no race, but 14 of their 72 tests
 failed after its stacks overflowed; they are larger now, and that run was not repeated.
