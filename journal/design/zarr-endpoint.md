@@ -50,6 +50,8 @@ The costs are an obscure error message, chunks that cross stored tiles, and a di
 - A gateway can see an append before another one does, which would pad the reader's last chunk. That chunk and the time coordinate are served after a read of etcd.
 - A reader without consolidated metadata could open two arrays in two revisions. The documents of single arrays are refused after revision 1.
 
+**Wrong guess:** that every reader compares sizes. zarr-python 2 does not for Blosc, so these URLs [use zlib](../bugs/short-blosc-chunk.md).
+
 zarr-python fetches the group's `.zattrs` beside `.zmetadata`, so a commit between the two requests can give it the global attributes of the
 neighbouring version. The values still have one.
 
@@ -61,7 +63,7 @@ chunks and tiles, gateways of 64, 128 and 512 MiB peaked at 60, 95 and 131 MiB.
 
 ## Speed
 
-`./run bench zarr-endpoint --repeats 3 --pause 0`: a saved result of 1.04 GB in 320 chunks, an ordinary user, 4 storage and 3 compute nodes on an idle 32-core machine. Each figure
+`./run bench zarr-endpoint --repeats 3 --pause 0`: a saved result of 1.04 GB in 320 chunks, an ordinary user, 4 storage and 3 compute nodes on an idle 32-core machine. The last row had Blosc then. Each figure
 is the median of three alternating reads, in each of six runs. All reads had the same checksum.
 
 | Reader | MB/s | Over the Python client's rate; the target is 0.5 |

@@ -1,5 +1,5 @@
 add_nearcut_module(gateway nearcut_job nearcut_ingest nearcut_output)
-link_pkg_config_packages(gateway blosc libpng)
+link_pkg_config_packages(gateway blosc libdeflate libpng)
 
 find_path(LEAFLET_DIRECTORY leaflet.min.js PATHS /usr/share/javascript/leaflet REQUIRED)
 # Natural Earth's land polygons, which are in the public domain.

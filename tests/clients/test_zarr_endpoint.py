@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import aiohttp
+import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
@@ -128,6 +129,31 @@ def test_reader_keeps_its_steps_after_appends_and_its_version_after_a_correction
     assert open_store(gateways[0], dataset_name, chunks={}).sst.data.npartitions <= 4
     response = gateways[0].send_request("GET", f"/zarr/{dataset_name}/sst/.zarray")
     assert response.status == 412 and f"{dataset_name}@3" in response.read().decode()
+
+
+@pytest.mark.parametrize("suffix", ["", "@paper"])
+def test_chunk_of_another_version_does_not_decode_into_the_readers_buffer(
+    cluster, gateways, dataset_name, suffix
+):
+    """zarr-python 2 reads a whole chunk with Codec.decode(out=...), and checks nothing else."""
+    cluster.run("generate", dataset_name, "--days", 1, "--resolution", 0.25)
+    cluster.run("dataset", "tag", dataset_name, "paper")
+    gateway, path = gateways[0], f"/zarr/{dataset_name}{suffix}"
+    array = gateway.request_json("GET", f"{path}/.zmetadata")["metadata"]["sst/.zarray"]
+
+    def decode_first_chunk():
+        response = gateway.send_request("GET", f"{path}/sst/0.0.0")
+        assert response.status == 200
+        buffer = np.empty(array["chunks"], array["dtype"])
+        numcodecs.get_codec(array["compressor"]).decode(response.read(), out=buffer)
+
+    decode_first_chunk()
+    cluster.run("dataset", "delete", dataset_name, "--purge")
+    cluster.run("generate", dataset_name, "--days", 1, "--resolution", 2)
+    cluster.run("dataset", "tag", dataset_name, "paper")
+
+    with pytest.raises(ValueError):
+        decode_first_chunk()
 
 
 def test_reader_fails_after_its_tag_has_moved(cluster, gateways, dataset_name, tmp_path):

@@ -42,7 +42,7 @@ Status send_zarr_error(HttpExchange& exchange, const Error& error) {
   // Without credentials, the response is the challenge of basic authentication.
   if (is_gdal_request(exchange) && exchange.find_header("authorization") &&
       parse_chunk_key(exchange.get_path_parameter("key"))) {
-    // GDAL then fails, because the body is no Blosc frame.
+    // GDAL then fails, because the body is no compressed chunk.
     http_status = 200;
   }
   return exchange.send_response(kJsonContentType, format_error_body(error), http_status);
@@ -55,8 +55,8 @@ Status send_body(HttpExchange& exchange, std::string_view content_type, ByteSpan
   return exchange.write_stream({body});
 }
 
-Status send_chunk(HttpExchange& exchange, Block values, DataType type) {
-  NEARCUT_ASSIGN_OR_RETURN(const Block chunk, compress_zarr_chunk(values.get_bytes(), type));
+Status send_chunk(HttpExchange& exchange, Block values, DataType type, ChunkCodec codec) {
+  NEARCUT_ASSIGN_OR_RETURN(const Block chunk, compress_zarr_chunk(values.get_bytes(), type, codec));
   values = {};
   return send_body(exchange, kBinaryContentType, chunk.get_bytes());
 }
@@ -198,6 +198,7 @@ class ZarrService final : public Service {
                         "--regrid, and read that",
                         store.dataset->name);
     }
+    store.codec = name.kind == VersionedName::Kind::number ? ChunkCodec::blosc : ChunkCodec::zlib;
     if (name.kind == VersionedName::Kind::latest) {
       store.revision = find_latest_revision(name.record, *store.dataset);
       store.is_appendable = true;
@@ -235,9 +236,10 @@ class ZarrService final : public Service {
       NEARCUT_RETURN_IF_ERROR(refresh_catalog(exchange.get_path_parameter("dataset")));
       NEARCUT_ASSIGN_OR_RETURN(store, open_store(exchange));
     }
+    const ChunkCodec codec = store.codec;
     if (!store.is_data_chunk(key)) {
       NEARCUT_ASSIGN_OR_RETURN(ZarrStore::CoordinateChunk chunk, store.read_coordinate_chunk(key));
-      return send_chunk(exchange, std::move(chunk.values), chunk.type);
+      return send_chunk(exchange, std::move(chunk.values), chunk.type, codec);
     }
     NEARCUT_ASSIGN_OR_RETURN(const ChunkCells cells, store.locate_data_chunk(key));
     const DataChunk chunk = plan_data_chunk(*store.dataset, key, cells);
@@ -245,12 +247,12 @@ class ZarrService final : public Service {
     NEARCUT_ASSIGN_OR_RETURN(const SpooledArray array,
                              run_array_query(gateway_, exchange, disk_budget_, chunk.query));
     const DataType type = array.get_variable().type;
-    const std::size_t block_bytes =
-        get_block_capacity(count_cells(cells.chunk_shape) * get_element_bytes(type) + kKibibyte);
+    const std::size_t block_bytes = get_block_capacity(
+        count_cells(cells.chunk_shape) * get_element_bytes(type) + kMaxCodecOverheadBytes);
     NEARCUT_RETURN_IF_ERROR(exchange.reserve_memory(
         2 * block_bytes, [&] { return check_client_connection(exchange); }));
     NEARCUT_ASSIGN_OR_RETURN(Block values, assemble_chunk(array, chunk.chunk_shape));
-    return send_chunk(exchange, std::move(values), type);
+    return send_chunk(exchange, std::move(values), type, codec);
   }
 
   Status refresh_catalog(const std::string& name) {

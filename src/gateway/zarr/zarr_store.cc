@@ -2,9 +2,11 @@
 
 #include <blosc.h>
 #include <fmt/ranges.h>
+#include <libdeflate.h>
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
@@ -103,17 +105,24 @@ ArrayLayout choose_native_layout(const ZarrStore& store, const ResultDescription
   return choose_layout(store, shape, preferred_shape, kMaxCoordinateCellCount, /*grows=*/false);
 }
 
+Json describe_codec(ChunkCodec codec) {
+  if (codec == ChunkCodec::zlib) {
+    return {{"id", "zlib"}, {"level", 1}};
+  }
+  return {{"id", "blosc"},
+          {"cname", kCompressorName},
+          {"clevel", kCompressionLevel},
+          {"shuffle", BLOSC_SHUFFLE},
+          {"blocksize", 0}};
+}
+
 void add_array(ResultVariable variable, const ArrayLayout& layout, const Json& fill_value,
-               Json& metadata) {
+               ChunkCodec codec, Json& metadata) {
   if (layout.has_scalar_dimension) {
     variable.dimensions = {kScalarDimension};
   }
   add_zarr_array(variable, layout.shape, layout.chunk_shape, fill_value, metadata);
-  metadata[variable.name + "/.zarray"]["compressor"] = {{"id", "blosc"},
-                                                        {"cname", kCompressorName},
-                                                        {"clevel", kCompressionLevel},
-                                                        {"shuffle", BLOSC_SHUFFLE},
-                                                        {"blocksize", 0}};
+  metadata[variable.name + "/.zarray"]["compressor"] = describe_codec(codec);
 }
 
 tl::unexpected<Error> make_unknown_chunk_error(const ZarrStore& store, const ChunkKey& key) {
@@ -188,6 +197,33 @@ Block gather_native_values(const ResultVariable& coordinate, const ResultDescrip
   return gather_coordinate_values(padded, {size}, {{size}, {{.count = size}}}, coordinate.type);
 }
 
+/// Returns true if at least three quarters of `values` are runs, such as padding or missing values.
+bool has_mostly_runs(ByteSpan values) {
+  constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+  std::size_t repeated_bytes = 0;
+  for (std::size_t offset = kWordBytes; offset + kWordBytes <= values.size();
+       offset += kWordBytes) {
+    if (std::memcmp(&values[offset], &values[offset - kWordBytes], kWordBytes) == 0) {
+      repeated_bytes += kWordBytes;
+    }
+  }
+  return 4 * repeated_bytes >= 3 * values.size();
+}
+
+Result<Block> compress_with_zlib(ByteSpan values) {
+  // DEFLATE of measured values is several times slower than a local network, so level 0 stores
+  // them.
+  const std::unique_ptr<libdeflate_compressor, decltype(&libdeflate_free_compressor)> context(
+      libdeflate_alloc_compressor(has_mostly_runs(values) ? 1 : 0), libdeflate_free_compressor);
+  if (!context) {
+    return make_error(ErrorCode::resource_exhausted, "cannot allocate a DEFLATE context");
+  }
+  Block output(libdeflate_zlib_compress_bound(context.get(), values.size()));
+  output.truncate(libdeflate_zlib_compress(context.get(), values.data(), values.size(),
+                                           output.data(), output.size()));
+  return output;
+}
+
 }  // namespace
 
 std::optional<ChunkKey> parse_chunk_key(std::string_view key) {
@@ -210,17 +246,18 @@ Result<Json> ZarrStore::describe_metadata() const {
   NEARCUT_ASSIGN_OR_RETURN(ResultDescription description, describe_whole_dataset(dataset));
   const ResultVariable mapping = extract_grid_mapping(description);
   Json metadata = describe_zarr_group(description.attributes);
-  add_array(mapping, {}, nullptr, metadata);
+  add_array(mapping, {}, nullptr, codec, metadata);
   for (const ResultVariable& coordinate : description.native_coordinates) {
-    add_array(coordinate, choose_native_layout(*this, description, coordinate), nullptr, metadata);
+    add_array(coordinate, choose_native_layout(*this, description, coordinate), nullptr, codec,
+              metadata);
   }
   for (const ResultCoordinate& coordinate : description.coordinates) {
     add_array(coordinate.variable, choose_coordinate_layout(*this, description, coordinate),
-              nullptr, metadata);
+              nullptr, codec, metadata);
   }
   const ArrayLayout layout = choose_data_layout(*this);
   for (const ResultVariable& variable : description.variables) {
-    add_array(variable, layout, get_zarr_fill_value(variable), metadata);
+    add_array(variable, layout, get_zarr_fill_value(variable), codec, metadata);
   }
   return metadata;
 }
@@ -280,7 +317,10 @@ Result<ZarrStore::CoordinateChunk> ZarrStore::read_coordinate_chunk(const ChunkK
   return make_unknown_chunk_error(*this, key);
 }
 
-Result<Block> compress_zarr_chunk(ByteSpan values, DataType type) {
+Result<Block> compress_zarr_chunk(ByteSpan values, DataType type, ChunkCodec codec) {
+  if (codec == ChunkCodec::zlib) {
+    return compress_with_zlib(values);
+  }
   Block output(values.size() + BLOSC_MAX_OVERHEAD);
   const int byte_count = blosc_compress_ctx(
       kCompressionLevel, BLOSC_SHUFFLE, get_element_bytes(type), values.size(), values.data(),

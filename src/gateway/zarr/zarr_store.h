@@ -31,6 +31,16 @@ struct ChunkCells {
   std::vector<IndexSlice> slices;
 };
 
+enum class ChunkCodec : std::uint8_t {
+  blosc,
+  /// For a URL whose version can change. zarr-python 2 accepts a Blosc frame that is smaller than
+  /// it expects, and leaves the rest of the chunk uninitialized. It checks the size of this one.
+  zlib,
+};
+
+/// Bounds the bytes that compress_zarr_chunk() adds to a chunk.
+inline constexpr std::size_t kMaxCodecOverheadBytes = 8 * kKibibyte;
+
 /// One version of a dataset as a Zarr v2 group. It does no I/O.
 struct ZarrStore {
   std::shared_ptr<const Dataset> dataset;
@@ -38,6 +48,7 @@ struct ZarrStore {
   std::int64_t revision = 1;
   /// True if the same URL and revision may come to have more time steps.
   bool is_appendable = false;
+  ChunkCodec codec = ChunkCodec::blosc;
 
   /// Returns an object that maps the key of each document, except ".zmetadata", to the document.
   [[nodiscard]] Result<Json> describe_metadata() const;
@@ -61,7 +72,6 @@ struct ZarrStore {
   [[nodiscard]] Result<CoordinateChunk> read_coordinate_chunk(const ChunkKey& key) const;
 };
 
-/// Compresses `values` with the codec that ZarrStore::describe_metadata() states.
-[[nodiscard]] Result<Block> compress_zarr_chunk(ByteSpan values, DataType type);
+[[nodiscard]] Result<Block> compress_zarr_chunk(ByteSpan values, DataType type, ChunkCodec codec);
 
 }  // namespace nearcut
