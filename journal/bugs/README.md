@@ -188,6 +188,7 @@
 - [SP2: a float64 file took the decimal rule from float32 steps](sp2-widened-float32.md)
 - [SP3: an append unpacked its steps beside stored ones that were not](sp3-unapplied-slope.md)
 - [Two executions of a filter in one result segment](spliced-executions.md)
+- [zarr-python 2 read another version's chunks](short-blosc-chunk.md)
 - [A Python filter turned missing cells into -9.2e18](integer-of-nan.md)
 - [New built-in filters replaced registered ones](hidden-registered-filters.md)
 - [xarray read a missing `time_of_max` as 1970](missing-time-as-epoch.md)
