@@ -190,6 +190,7 @@
 - [Two executions of a filter in one result segment](spliced-executions.md)
 - [zarr-python 2 read another version's chunks](short-blosc-chunk.md)
 - [A Python filter turned missing cells into -9.2e18](integer-of-nan.md)
+- [A series with a time zone was shifted by one period](series-time-zone.md)
 - [New built-in filters replaced registered ones](hidden-registered-filters.md)
 - [xarray read a missing `time_of_max` as 1970](missing-time-as-epoch.md)
 - [TA1: `convert_units` skipped variables that are no outputs (with TA2)](ta1-unconverted-operands.md)
