@@ -53,6 +53,12 @@ class ResultStream:
         self._response.close()
 
 
+def is_fault_free(statistics: JsonObject) -> bool:
+    """Otherwise `read_bytes` may include repeated tasks, or lack the reports of lost ones."""
+    names = ("hedged_task_count", "retried_task_count", "reconnect_count")
+    return not any(statistics[name] for name in names)
+
+
 @dataclass(frozen=True)
 class GatewayClient:
     url: str

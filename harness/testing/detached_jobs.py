@@ -2,9 +2,11 @@
 
 import contextlib
 import copy
+import itertools
 import json
 import uuid
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import xarray as xr
@@ -43,6 +45,24 @@ def find_gateway(cluster, job_id):
 
 def get_digest(buffer):
     return buffer.segment_id, buffer.sequence_number, zlib.crc32(buffer.data)
+
+
+def read_digests_with_node_loss(cluster, stream, delivered_count, storage_index):
+    """Kills the stream's gateway and a storage node after `delivered_count` buffers."""
+
+    def kill_nodes():
+        cluster.kill_node(find_gateway(cluster, stream.job_id))
+        cluster.kill_node(cluster.get_nodes("storage")[storage_index])
+
+    digests = list(map(get_digest, itertools.islice(stream, delivered_count)))
+    with ThreadPoolExecutor() as executor:
+        fault = executor.submit(kill_nodes)
+        # The request is sent with the first read, so the job may not exist yet.
+        if digests:
+            fault.result()
+        digests += map(get_digest, stream)
+        fault.result()
+    return digests
 
 
 def list_jobs(cluster):

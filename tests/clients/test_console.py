@@ -154,10 +154,11 @@ def test_one_cell_gives_a_series_and_several_steps_give_a_slider(
     browser.find_element(f"{RESULT} [type=range]").click()
     time = browser.get_texts(f"{RESULT} .field span")[0].removeprefix("time ")
     assert time.startswith("2020-01-2")
-    for x_offset in (-350, -200, -400):
+    for x_offset in (330, 200, -100, -350, -200, -400):
         shown = read_pointer_values(browser, x_offset, 30)
         series = expected.sel(lat=float(shown["lat"]), lon=float(shown["lon"]))
-        assert float(shown["sst"]) == pytest.approx(series.sel(time=time).item(), rel=1e-5)
+        value = float(shown["sst"].replace("missing", "nan"))
+        np.testing.assert_allclose(value, series.sel(time=time).item(), 1e-5)
 
     fill_fields(
         browser, South=shown["lat"], North=shown["lat"], West=shown["lon"], East=shown["lon"]

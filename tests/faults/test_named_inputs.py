@@ -1,8 +1,6 @@
 """A query with named inputs gives the same buffers when nodes fail or its inputs change."""
 
 import contextlib
-import itertools
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -13,6 +11,7 @@ from harness.testing.detached_jobs import (
     assert_same_result,
     find_gateway,
     get_digest,
+    read_digests_with_node_loss,
     submit_job,
     write_query,
     write_result,
@@ -64,21 +63,13 @@ def test_loss_of_the_gateway_and_a_storage_node_changes_no_buffer(
     cluster, expected_digests, delivered_share, connection_count
 ):
     query = nearcut.connect(cluster.config_path).query(QUERY)
+    delivered_count = int(len(expected_digests) * delivered_share)
 
-    with query.stream(connections=connection_count) as stream, ThreadPoolExecutor() as executor:
-        buffers = itertools.islice(stream, int(len(expected_digests) * delivered_share))
-        digests = list(map(get_digest, buffers))
-
-        def kill_nodes():
-            cluster.kill_node(find_gateway(cluster, stream.job_id))
-            cluster.kill_node(cluster.get_nodes("storage")[connection_count % 3])
-
-        # The request is sent with the first read, and the broadcast input is computed first.
-        fault = executor.submit(kill_nodes)
-        if digests:
-            fault.result()
-        digests += map(get_digest, stream)
-        fault.result()
+    # The broadcast input is computed before the first buffer.
+    with query.stream(connections=connection_count) as stream:
+        digests = read_digests_with_node_loss(
+            cluster, stream, delivered_count, storage_index=connection_count % 3
+        )
 
     assert sorted(digests) == expected_digests
 

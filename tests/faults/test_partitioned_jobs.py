@@ -11,6 +11,7 @@ import pytest
 import nearcut
 from harness.cluster import start_cluster, wait_until
 from harness.stream_proxy import start_stream_proxy
+from harness.testing.detached_jobs import get_digest
 
 QUERY = {"dataset": "sst", "variables": ["sst"]}
 
@@ -30,10 +31,6 @@ def cluster(large_cluster):
     large_cluster.start()
     large_cluster.wait_until_healthy()
     return large_cluster
-
-
-def get_digest(buffer):
-    return buffer.segment_id, buffer.sequence_number, zlib.crc32(buffer.data)
 
 
 @pytest.fixture(scope="module")

@@ -79,7 +79,7 @@ def test_projection_gives_the_positions_and_areas_of_pyproj(ingest, name, form):
     result = ingest(source)
 
     assert_positions(result, grid.lat, grid.lon)
-    np.testing.assert_allclose(result.area, grid.areas, rtol=1e-6)
+    np.testing.assert_allclose(result.area, grid.areas, rtol=1e-8)
     stated = {key: value for key, value in result.crs.attrs.items() if key != "crs_wkt"}
     for crs in (pyproj.CRS.from_cf(stated), pyproj.CRS(result.crs.crs_wkt)):
         lon, lat = pyproj.Proj(crs)(*np.meshgrid(result.x, result.y), inverse=True)
@@ -142,7 +142,7 @@ def test_positions_in_the_file_decide_between_contradictory_readings(ingest):
     result = ingest(source)
 
     np.testing.assert_array_equal(result.lon, grid.lon.astype("f4"))
-    np.testing.assert_allclose(result.area, grid.areas, rtol=1e-6)
+    np.testing.assert_allclose(result.area, grid.areas, rtol=1e-8)
 
 
 def test_order_of_the_dimensions_changes_nothing(ingest):
@@ -172,7 +172,7 @@ def test_unused_subdomain_of_a_model_has_no_positions(cluster, dataset_name, ing
     result = ingest(source)
 
     assert result.lat.isnull().sum() == result.lat[block].isnull().sum() == 100
-    np.testing.assert_allclose(result.area[29, 55:75], grid.areas[29, 55:75], rtol=0.05)
+    np.testing.assert_allclose(result.area[29, 55:75], grid.areas[29, 55:75], rtol=0.005)
 
 
 @pytest.mark.parametrize(("units", "factor"), [("m2", 1e6), ("km^2", 1), ("", 1e6)])
@@ -243,7 +243,7 @@ def test_model_output_with_levels_keeps_the_labels_of_its_axes(ingest, has_nomin
 
     assert result.v.dims == ("level", "j", "i") and (result.j[0], result.i[-1]) == (1, 142)
     np.testing.assert_array_equal(result.v[1], grid.make_values(range(1))[0])
-    np.testing.assert_allclose(result.area[1], grid.areas, rtol=1e-6)
+    np.testing.assert_allclose(result.area[1], grid.areas, rtol=1e-8)
 
 
 def test_zarr_store_with_an_authority_code_is_projected(cluster, dataset_name, tmp_path):
@@ -256,7 +256,7 @@ def test_zarr_store_with_an_authority_code_is_projected(cluster, dataset_name, t
     result = run_filters(cluster, dataset_name, AREA)
     lon, lat = pyproj.Proj("EPSG:6931")(*np.meshgrid(result.x, result.y), inverse=True)
     assert_positions(result, lat, lon)
-    np.testing.assert_allclose(result.area, 10_000, rtol=1e-6)
+    np.testing.assert_allclose(result.area, 10_000, rtol=1e-8)
 
 
 def test_variables_at_other_positions_are_not_mixed(ingest, assert_refused):

@@ -9,7 +9,7 @@ from harness.native_grids import make_unit_vectors
 from harness.testing.native_grids import run_filters
 
 # The reference integrates the areas of a projection numerically.
-AREA_TOLERANCE = 1e-6
+AREA_TOLERANCE = 1e-8
 STATISTICS = {"name": "reduce_space", "statistics": ["mean", "count", "area", "sum"]}
 
 

@@ -21,8 +21,8 @@ def test_integral_is_conserved(cluster, native, resolution, box):
 
     actual = run_filters(cluster, native.name, make_regrid(resolution), INTEGRAL, **box)
 
-    np.testing.assert_allclose(actual.v_sum, expected.v_sum, rtol=1e-10)
-    np.testing.assert_allclose(actual.v_area, expected.v_area, rtol=1e-10)
+    np.testing.assert_allclose(actual.v_sum, expected.v_sum, rtol=1e-12)
+    np.testing.assert_allclose(actual.v_area, expected.v_area, rtol=1e-12)
 
 
 @pytest.mark.parametrize("resolution", [0.5, 3])
@@ -36,9 +36,11 @@ def test_conservative_regrid_agrees_with_cdo(cluster, native, resolution, tmp_pa
 
     expected = remap_with_cdo("remapcon", tmp_path / "native.nc", "v", result, tmp_path)
     is_valid = ~np.isnan(result.v.values)
-    assert is_valid.sum() > 0.75 * np.count_nonzero(~np.isnan(expected))
+    assert is_valid.sum() > 0.9 * np.count_nonzero(~np.isnan(expected))
+    differences = np.abs(result.v.values - expected)[is_valid]
     # Adjacent values differ by up to 10 at the pole.
-    np.testing.assert_allclose(result.v.values[is_valid], expected[is_valid], atol=0.01)
+    assert differences.max() < 0.01
+    assert np.quantile(differences, 0.99) < 5e-4 and differences.mean() < 1e-4
 
 
 def test_cells_of_a_complete_field_are_wholly_covered_at_the_pole_and_the_seams(cluster, load_grid):
@@ -58,7 +60,7 @@ def test_sum_over_the_target_keeps_the_area_on_the_ellipsoid(cluster, load_grid)
 
     result = run_filters(cluster, native.name, ones, make_regrid(1), INTEGRAL)
 
-    np.testing.assert_allclose(result.v_sum, native.grid.areas.sum(), rtol=1e-6)
+    np.testing.assert_allclose(result.v_sum, native.grid.areas.sum(), rtol=1e-8)
 
 
 def test_nearest_regrid_takes_the_nearest_centre(cluster, native):

@@ -73,7 +73,8 @@ def test_regrid_conserves_the_integral_and_agrees_with_cdo(
     expected = remap_with_cdo("remapcon", source_path, name, result, tmp_path)
     is_valid = ~np.isnan(result[name].values)
     assert is_valid.sum() > 0.95 * np.count_nonzero(~np.isnan(expected))
-    np.testing.assert_allclose(result[name].values[is_valid], expected[is_valid], atol=tolerance)
+    differences = np.abs(result[name].values - expected)[is_valid]
+    assert differences.max() < tolerance and differences.mean() < tolerance / 200
     np.testing.assert_allclose(
         run_filters(cluster, dataset_name, regrid, INTEGRAL)[f"{name}_sum"],
         run_filters(cluster, dataset_name, INTEGRAL)[f"{name}_sum"],

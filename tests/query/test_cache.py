@@ -302,7 +302,8 @@ def test_repeated_large_query_takes_the_roots_of_its_first_run():
         cluster.stop()
         for path in cluster.directory.glob("data/*/partials/*.data"):
             content = bytearray(path.read_bytes())
-            content[1000::500] = bytes(byte ^ 1 for byte in content[1000::500])
+            # The offset of a root depends on the order of writes, so every entry is corrupted.
+            content[::16] = bytes(byte ^ 1 for byte in content[::16])
             path.write_bytes(content)
         cluster.start()
         assert sum(compare_with_fresh_result(client, query)["task_counts_by_cut"]) > 0

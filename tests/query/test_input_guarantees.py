@@ -1,10 +1,13 @@
 """Access control, reuse, refreshes and usage accounting cover the named inputs of a query."""
 
+import itertools
+
 import numpy as np
 import pytest
 
 import nearcut
 from harness.cluster import start_cluster, wait_until
+from harness.gateway import is_fault_free
 from harness.reference import assert_bit_identical
 from harness.testing.detached_jobs import (
     add_user_view,
@@ -170,11 +173,17 @@ def test_input_reads_the_version_that_it_states(cluster, client, names):
 
 @parametrize_by_mode
 def test_usage_includes_the_inputs(cluster, names, mode):
-    user_name = f"usage_{names[0]}"
-    user = add_user_view(cluster, user_name)[0]
     query = make_query(names, mode) | {"cache": False}
+    user_names = (f"usage_{index}_{names[0]}" for index in itertools.count())
 
-    statistics = user.query_with_statistics(query)[1]
+    def query_as_new_user():
+        user_name = next(user_names)
+        statistics = add_user_view(cluster, user_name)[0].query_with_statistics(query)[1]
+        return is_fault_free(statistics) and (user_name, statistics)
+
+    user_name, statistics = wait_until(
+        query_as_new_user, "a run has no hedge, retry or reconnection"
+    )
 
     def find_usage():
         rows = cluster.run_json("usage", "--by", "user")["usage"]

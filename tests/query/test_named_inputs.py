@@ -9,7 +9,8 @@ import pytest
 import xarray as xr
 
 import nearcut
-from harness.cluster import SAMPLES_DIRECTORY, start_cluster
+from harness.cluster import SAMPLES_DIRECTORY, start_cluster, wait_until
+from harness.gateway import is_fault_free
 from harness.reference import assert_bit_identical
 from harness.testing.analysis import ingest_random_values, ingest_values
 
@@ -289,9 +290,12 @@ def test_daily_series_is_refused_for_monthly_steps(sst, index):
 
 def test_statistics_count_the_inputs(sst):
     def run_query(query):
-        with query.cache(False).stream() as stream:
-            list(stream)
-        return stream.statistics
+        def try_query():
+            with query.cache(False).stream() as stream:
+                list(stream)
+            return is_fault_free(stream.statistics) and stream.statistics
+
+        return wait_until(try_query, "a run has no hedge, retry or reconnection")
 
     mean = sst.select(time="2021").reduce_time()
     alone = run_query(mean)

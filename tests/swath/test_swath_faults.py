@@ -1,9 +1,7 @@
 """Failed nodes, damaged shards and interrupted ingests change no pixel of a swath."""
 
 import contextlib
-import itertools
 import shutil
-import zlib
 from pathlib import Path
 
 import pytest
@@ -14,7 +12,9 @@ from harness.replicas import count_replicas, damage_shards, list_shards, wait_un
 from harness.swaths import read_pixels
 from harness.testing.detached_jobs import (
     assert_same_result,
-    show_job,
+    find_gateway,
+    get_digest,
+    read_digests_with_node_loss,
     submit_job,
     write_query,
     write_result,
@@ -64,26 +64,20 @@ def faulty_cluster(slow_cluster):
     return slow_cluster
 
 
-def get_digest(buffer):
-    return buffer.segment_id, buffer.sequence_number, zlib.crc32(buffer.data)
-
-
-def find_gateway(cluster, job_id):
-    node_id = wait_until(lambda: show_job(cluster, job_id).get("gateway"), "the job has a gateway")
-    return next(node for node in cluster.get_nodes("compute") if node["id"] == node_id)
-
-
-@pytest.mark.parametrize("name", QUERIES)
-def test_query_resumes_without_its_gateway_and_a_storage_node(faulty_cluster, name):
+@pytest.mark.parametrize(
+    ("name", "delivered_count"), [*((name, 1) for name in QUERIES), ("match_ups", 0)]
+)
+def test_query_resumes_without_its_gateway_and_a_storage_node(
+    faulty_cluster, name, delivered_count
+):
+    """The first buffer of the match-ups arrives when their job has completed."""
     cluster = faulty_cluster
     query = nearcut.connect(cluster.config_path).query(QUERIES[name])
     expected_digests = sorted(map(get_digest, query.stream()))
 
     with query.stream() as stream:
-        digests = list(map(get_digest, itertools.islice(stream, 1)))
-        cluster.kill_node(find_gateway(cluster, stream.job_id))
-        cluster.kill_node(cluster.get_nodes("storage")[list(QUERIES).index(name) % 3])
-        digests += map(get_digest, stream)
+        storage_index = list(QUERIES).index(name) % 3
+        digests = read_digests_with_node_loss(cluster, stream, delivered_count, storage_index)
 
     assert sorted(digests) == expected_digests
     assert sorted(map(get_digest, query.stream())) == expected_digests
