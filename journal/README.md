@@ -126,6 +126,7 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Large runs of the cluster simulation](measurements/simulation-runs.md)
 - [The start and the tail of a query over many nodes](measurements/start-and-tail.md)
 - [Review of the tests that changed with reuse, detached jobs and replica pools](measurements/test-review-of-reuse-jobs-and-pools.md)
+- [Review of the tests that changed with studies, grids and swaths](measurements/test-review-of-studies-and-grids.md)
 
 ## Bugs
 
