@@ -143,20 +143,17 @@ def read_series(definition):
     return Stream(field, definition.get("month", []), frozenset(["lat", "lon"]))
 
 
-def compute_input(paths_by_dataset, definition, box):
+def compute_input(paths_by_dataset, definition):
+    """An inherited box changes no value, so the reference ignores it."""
     if "dataset" not in definition:
         return read_series(definition)
-    unbounded = compute_stream(paths_by_dataset, definition)
-    inherited = {axis: bounds for axis, bounds in box.items() if unbounded.keeps_axis(axis)}
-    return compute_stream(
-        paths_by_dataset, definition | {"box": inherited | definition.get("box", {})}
-    )
+    return compute_stream(paths_by_dataset, definition)
 
 
 def compute_stream(paths_by_dataset, query):
     """The datasets are those of `write_random_series`."""
     inputs = {
-        name: compute_input(paths_by_dataset, definition, query.get("box", {}))
+        name: compute_input(paths_by_dataset, definition)
         for name, definition in query.get("inputs", {}).items()
     }
     stream = Stream(read_field(paths_by_dataset[query["dataset"]], STORED_NAMES, query))

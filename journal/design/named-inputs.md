@@ -14,7 +14,8 @@ The planner inserts a stage before each filter that mentions an input or a coord
 filter knows where a column came from. A variable without horizontal axes is a column of zeros whose offset is the step's value, and is marked as uniform: an expression reads one
 byte per cell from the cache, and `regression` reads one number per buffer.
 
-An input is planned like any query, and pinned, authorized and recorded through the same list of sources. Its computation id is part of the query's.
+An input is planned like any query, and pinned, authorized and recorded through the same list of sources. Its computation id is part of the query's. The box that it inherits
+[covers all that its filters read](../bugs/input-inherited-box.md).
 
 ## Where an input is computed
 

@@ -541,15 +541,16 @@ class JobRunner {
 
   void publish_report() {
     report_.elapsed_seconds = get_elapsed_seconds();
+    const JobStatistics statistics = get_statistics_with_inputs();
     report_.progress = {.queue_position = admission_ ? admission_->get_status().queue_position : 0,
-                        .read_bytes = statistics_.read_bytes,
-                        .network_bytes = statistics_.network_bytes,
+                        .read_bytes = statistics.read_bytes,
+                        .network_bytes = statistics.network_bytes,
                         .should_move = admission_ && admission_->should_move()};
     if (coordinator_id_ != 0 || report_.has_partitions) {
       update_completed_fraction();
       report_.has_merged_statistics = !merged_statistics_text_.empty();
       report_.progress.statistics_text =
-          format_job_statistics(job_->get_plan(), get_statistics_with_inputs(),
+          format_job_statistics(job_->get_plan(), statistics,
                                 {report_.key.job_id, result_bytes_, report_.elapsed_seconds,
                                  queued_seconds_, input_statistics_.cached_bytes});
     }

@@ -62,6 +62,10 @@ struct FilterTraits {
 
   /// The cells around an output cell that it reads whether or not they are adjacent on the Earth.
   std::int64_t halo = 0;
+  /// The most time steps, absent ones included, between an output step and one on which it depends.
+  std::int64_t time_halo = 0;
+  /// Its parameter "baseline" is omitted, and thus the period of the box.
+  bool has_default_baseline = false;
   /// If it changes the time axis by keeping every n-th step of a range, this is n.
   std::optional<std::int64_t> time_stride;
 };

@@ -124,6 +124,27 @@ def test_statistics_and_record_cover_all_partitions(cluster, client, query, quer
         assert listed_ids.count(statistics["job_id"]) == 1
 
 
+def test_statistics_cover_a_broadcast_input(cluster, client, query, query_path, dataset_name):
+    output_path = query_path.with_name("output.nc")
+    query["inputs"] = {"x": query | {"variables": ["sst"], "filters": [{"name": "reduce_space"}]}}
+    query["filters"] = [{"name": "derive", "variable": "sst", "expression": "sst - x:sst_mean"}]
+    query_path.write_text(json.dumps(query))
+
+    command_line = run_command(cluster, "query", query_path, "-o", output_path, "--connections", 4)
+    python = client.query(query).to_netcdf(output_path, connections=4)
+    body = {"query": query, "job_id": dataset_name, "connections": 2}
+    slot = ResultStream(list_gateway_clients(cluster)[0].send_request("POST", "/v1/query", body))
+    while "statistics" not in (progress := json.loads(slot.skip_to_frame("progress"))):
+        pass
+    slot.close()
+
+    assert client.query(query).explain()["inputs"][0]["mode"] == "broadcast"
+    assert progress["read_bytes"] == progress["statistics"]["read_bytes"] > 0
+    for statistics in (command_line, python):
+        assert statistics["partition_count"] == PARTITION_COUNT
+        assert statistics["decompressed_bytes"] >= statistics["selected_bytes"]
+
+
 @pytest.mark.parametrize("fault", STREAM_FAULTS)
 def test_command_line_output_is_unchanged_by_a_fault_of_one_partition(cluster, query_path, fault):
     output_path = query_path.with_name("output.nc")

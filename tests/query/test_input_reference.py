@@ -55,8 +55,8 @@ def cluster_without_broadcast(paths_by_dataset):
 
 
 def draw_box(generator):
-    """The bounds are edges of every grid, so that an inherited box selects whole cells."""
-    south, west = 6 * generator.randint(-15, 5), 6 * generator.randint(-30, 59)
+    """Most bounds cut through the cells of every grid."""
+    south, west = generator.randint(-90, 30), generator.randint(-180, 359)
     choices = {
         "time": [["2020", "2020-01"], [f"2020-01-{generator.randint(1, 31):02}", "2020-02-05"]],
         "lat": [[south, south + 6 * generator.randint(2, 10)], [-90, -42]],

@@ -216,7 +216,8 @@ FilterPlanResult create_anomaly_plan(const AnomalyParameters& parameters,
 LogicalFilter parse_anomaly(JsonObjectReader& reader) {
   const AnomalyParameters parameters{read_group_unit(reader).value_or(PeriodUnit::month),
                                      read_baseline(reader), read_variable_names(reader)};
-  return make_logical_filter({.referenced_names = parameters.variable_names,
+  return make_logical_filter({.traits = {.has_default_baseline = !parameters.baseline},
+                              .referenced_names = parameters.variable_names,
                               .baseline = parameters.baseline,
                               .has_baseline = true},
                              parameters, create_anomaly_plan, bind_anomaly);

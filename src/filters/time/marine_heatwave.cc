@@ -225,10 +225,14 @@ LogicalFilter parse_heatwave(JsonObjectReader& reader) {
   parameters.field_names = read_field_names(reader, settings.thresholds.has_climatology);
   std::vector<std::string> names = parameters.variable_names;
   std::ranges::copy(parameters.field_names, std::back_inserter(names));
-  return make_logical_filter({.referenced_names = std::move(names),
-                              .baseline = parameters.baseline,
-                              .has_baseline = parameters.field_names.empty()},
-                             parameters, create_heatwave_plan, bind_heatwave);
+  const bool has_baseline = parameters.field_names.empty();
+  return make_logical_filter(
+      {.traits = {.time_halo = settings.get_halo_step_count(),
+                  .has_default_baseline = has_baseline && !parameters.baseline},
+       .referenced_names = std::move(names),
+       .baseline = parameters.baseline,
+       .has_baseline = has_baseline},
+      parameters, create_heatwave_plan, bind_heatwave);
 }
 
 }  // namespace

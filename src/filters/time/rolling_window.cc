@@ -231,8 +231,9 @@ LogicalFilter parse_rolling_window(JsonObjectReader& reader) {
   const RollingParameters parameters{
       kMoment, length, reader.get_in_range<std::int64_t>("min_count", 1, length).value_or(length),
       reader.get_optional<bool>("center").value_or(true)};
-  return make_logical_filter({.traits = {.averages_values = true}}, parameters, create_rolling_plan,
-                             bind_rolling_window);
+  const std::int64_t time_halo = std::max<std::int64_t>(length, 1) - 1;
+  return make_logical_filter({.traits = {.averages_values = true, .time_halo = time_halo}},
+                             parameters, create_rolling_plan, bind_rolling_window);
 }
 
 }  // namespace

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "grid/date_text.h"
-
 namespace nearcut {
 namespace {
 
@@ -26,15 +24,6 @@ Json format_bounds(const Box& box, AxisKind kind) {
     default:
       return box.result_axes.contains(kind) ? Json(box.result_axes.at(kind)) : Json();
   }
-}
-
-/// Returns the outer edges of `stream`, less and plus the widest cell of `source`.
-std::array<double, 2> widen_bounds(const Axis& stream, const Axis& source) {
-  double width = 0;
-  for (std::size_t index = 0; index < source.lower_bounds.size(); ++index) {
-    width = std::max(width, source.upper_bounds[index] - source.lower_bounds[index]);
-  }
-  return {stream.lower_bounds.front() - width, stream.upper_bounds.back() + width};
 }
 
 }  // namespace
@@ -65,27 +54,6 @@ void inherit_bounds(const Box& box, std::span<const AxisKind> axes, Json& query)
       query["box"][std::string(get_axis_name(kind))] = std::move(bounds);
     }
   }
-}
-
-Box widen_box(Box box, const Grid& stream, const Grid& dataset_grid) {
-  const auto has_cells = [&](const Axis& axis, AxisKind kind) {
-    return has_kind(axis, kind) && !axis.lower_bounds.empty();
-  };
-  if (const Axis& time = *stream.time; box.time && has_cells(time, AxisKind::time)) {
-    box.time = {format_time_bound(stream.calendar, time.lower_bounds.front()),
-                format_time_bound(stream.calendar, std::max(time.lower_bounds.back(),
-                                                            time.upper_bounds.back() - 1))};
-  }
-  if (box.lat && has_cells(*stream.lat, AxisKind::lat) &&
-      has_cells(*dataset_grid.lat, AxisKind::lat)) {
-    const auto [south, north] = widen_bounds(*stream.lat, *dataset_grid.lat);
-    box.lat = {std::max(south, -90.0), std::min(north, 90.0)};
-  }
-  if (box.lon && has_cells(*stream.lon, AxisKind::lon) &&
-      has_cells(*dataset_grid.lon, AxisKind::lon)) {
-    box.lon = widen_bounds(*stream.lon, *dataset_grid.lon);
-  }
-  return box;
 }
 
 }  // namespace nearcut

@@ -20,8 +20,4 @@ namespace nearcut {
 /// Adds the bounds that `box` has for `axes` to the box of `query`.
 void inherit_bounds(const Box& box, std::span<const AxisKind> axes, Json& query);
 
-/// Moves the bounds that `box` has outward, until it selects each cell of `dataset_grid` that
-/// overlaps a cell of `stream`.
-[[nodiscard]] Box widen_box(Box box, const Grid& stream, const Grid& dataset_grid);
-
 }  // namespace nearcut

@@ -71,6 +71,18 @@ std::vector<std::string> list_needed_variables(const QueryPlan& plan,
   return needs_all ? std::vector<std::string>() : stored_names;
 }
 
+/// Sets "baseline" in the filter of `query` that omits it. `plan` is that of `query` for any box.
+void set_default_baseline(const QueryPlan& plan, const DateBounds& baseline, Json& query) {
+  for (const Stage& stage : plan.stages) {
+    for (Json& filter : query["filters"]) {
+      if (stage.traits.has_default_baseline && filter.value("baseline", Json()).is_null() &&
+          to_lower_case(trim_whitespace(filter.value("name", ""))) == stage.name) {
+        filter["baseline"] = baseline;
+      }
+    }
+  }
+}
+
 PlannedInput describe_query_input(const std::string& name, const QueryPlan& plan) {
   const Schema& last = plan.stages.back().plan->get_output_schema();
   const bool has_stored_steps = last.grid.time == plan.stages.front().input_schema->grid.time;
@@ -145,7 +157,7 @@ Status NamedInput::bind_query(const std::vector<std::string>& variable_names, co
   // Only a plan tells which axes the result keeps. Most inputs keep all that they can inherit.
   const std::vector<AxisKind> candidates = list_inheritable_axes(definition_, dataset_->grid);
   inherited_axes_ = candidates;
-  Box bound_box = box;
+  CoveringBox bound_box{box};
   Result<Variant*> variant = plan_variant(bound_box);
   if (!variant && variant.error().code == ErrorCode::invalid_argument) {
     bound_box = {};
@@ -159,14 +171,17 @@ Status NamedInput::bind_query(const std::vector<std::string>& variable_names, co
   if (!definition_.contains("variables")) {
     needed_variables_ = list_needed_variables((*variant)->plan, variable_names);
   }
-  NEARCUT_ASSIGN_OR_RETURN(const Variant* pruned, plan_variant(bound_box));
-  bound_input_ = pruned->input;
+  NEARCUT_ASSIGN_OR_RETURN(bound_variant_, plan_variant(bound_box));
+  bound_input_ = bound_variant_->input;
   return {};
 }
 
-Result<NamedInput::Variant*> NamedInput::plan_variant(const Box& box) {
+Result<NamedInput::Variant*> NamedInput::plan_variant(const CoveringBox& covering) {
   Json document = definition_;
-  inherit_bounds(box, inherited_axes_, document);
+  inherit_bounds(covering.box, inherited_axes_, document);
+  if (covering.baseline && std::ranges::count(inherited_axes_, AxisKind::time) != 0) {
+    set_default_baseline(bound_variant_->get_plan(), *covering.baseline, document);
+  }
   if (!needed_variables_.empty()) {
     document["variables"] = needed_variables_;
   }
@@ -183,6 +198,23 @@ Result<NamedInput::Variant*> NamedInput::plan_variant(const Box& box) {
   NEARCUT_ASSIGN_OR_RETURN(QueryPlan plan, context_.plan_stages(text));
   auto input = std::make_shared<PlannedInput>(describe_query_input(name_, plan));
   return &variants_.emplace(text, Variant{std::move(input), std::move(plan)}).first->second;
+}
+
+Result<NamedInput::Variant*> NamedInput::plan_covering_variant(const FilterArguments& arguments,
+                                                               bool widens_all_axes) {
+  // Each plan has more of the periods that a window reaches, and thus their lengths and edges.
+  constexpr int kMaxPlanCount = 8;
+  Variant* variant = bound_variant_;
+  const Variant* previous = nullptr;
+  CoveringBox covering;
+  for (int count = 0; count < kMaxPlanCount && variant != previous; ++count) {
+    previous = variant;
+    NEARCUT_ASSIGN_OR_RETURN(covering,
+                             compute_covering_box(arguments.box, arguments.input_schema.grid,
+                                                  variant->get_plan(), widens_all_axes));
+    NEARCUT_ASSIGN_OR_RETURN(variant, plan_variant({.box = covering.box}));
+  }
+  return plan_variant(covering);
 }
 
 Status NamedInput::choose_mode(Variant& variant, const Grid& stream) const {
@@ -218,14 +250,14 @@ FilterPlanResult NamedInput::create_join_plan(const std::vector<std::string>& va
     match = match_input(*input, arguments);
   } else {
     Variant* variant = nullptr;
-    const auto match_variant = [&](const Box& box) -> Result<GridMatch> {
-      NEARCUT_ASSIGN_OR_RETURN(variant, plan_variant(box));
+    const auto match_variant = [&](bool widens_all_axes) -> Result<GridMatch> {
+      NEARCUT_ASSIGN_OR_RETURN(variant, plan_covering_variant(arguments, widens_all_axes));
       return match_input(*variant->input, arguments);
     };
-    match = match_variant(arguments.box);
-    // A box selects by centres, so that of a coarser input may not reach the stream's outer cells.
+    match = match_variant(/*widens_all_axes=*/false);
+    // A box selects by centres, which the outer cells of a resampled stream may have outside it.
     if (!match && match.error().code == ErrorCode::invalid_argument) {
-      if (auto wider = match_variant(widen_box(arguments.box, stream, dataset_->grid));
+      if (auto wider = match_variant(/*widens_all_axes=*/true);
           wider || wider.error().code != ErrorCode::invalid_argument) {
         match = std::move(wider);
       }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "plan/inputs/covering_box.h"
 #include "plan/inputs/planned_input.h"
 
 namespace nearcut {
@@ -45,11 +46,16 @@ class NamedInput {
     /// Its plan is null until the mode is chosen.
     std::shared_ptr<PlannedInput> input;
     QueryPlan plan;
+
+    [[nodiscard]] const QueryPlan& get_plan() const { return input->plan ? *input->plan : plan; }
   };
 
   [[nodiscard]] Status bind_query(const std::vector<std::string>& variable_names, const Box& box);
-  /// Plans the query with the bounds of `box` on `inherited_axes_`.
-  [[nodiscard]] Result<Variant*> plan_variant(const Box& box);
+  /// Plans the query with the bounds of `covering` on `inherited_axes_`.
+  [[nodiscard]] Result<Variant*> plan_variant(const CoveringBox& covering);
+  /// Plans the query for the result of compute_covering_box().
+  [[nodiscard]] Result<Variant*> plan_covering_variant(const FilterArguments& arguments,
+                                                       bool widens_all_axes);
   [[nodiscard]] Status choose_mode(Variant& variant, const Grid& stream) const;
   [[nodiscard]] FilterPlanResult create_join_plan(const std::vector<std::string>& variable_names,
                                                   const FilterArguments& arguments);
@@ -64,6 +70,8 @@ class NamedInput {
   std::vector<std::string> needed_variables_;
   /// By the text of the query.
   std::map<std::string, Variant> variants_;
+  /// The element of `variants_` that has `bound_input_`.
+  Variant* bound_variant_ = nullptr;
   /// The series, or the query for the box of the enclosing query.
   std::shared_ptr<const PlannedInput> bound_input_;
 };
