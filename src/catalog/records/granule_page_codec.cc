@@ -21,6 +21,12 @@ void encode_granule_page(const GranulePage& page, dataset_proto::GranulePage& ou
   encode_interval(page.granule.time, *output.mutable_granule_time());
   output.set_granule_page_count(page.granule.page_count);
   output.set_granule_column_count(page.granule.column_count);
+  output.set_instrument(page.granule.instrument);
+  for (const ObservedCell& cell : page.granule.sample) {
+    output.add_granule_sample(static_cast<std::int32_t>(cell.hash));
+    output.add_granule_sample(cell.first_minute);
+    output.add_granule_sample(cell.last_minute);
+  }
   output.set_first_row(page.first_row);
   output.set_first_column(page.first_column);
   encode_interval(page.time, *output.mutable_time());
@@ -40,11 +46,16 @@ void encode_granule_page(const GranulePage& page, dataset_proto::GranulePage& ou
 GranulePage decode_granule_page(const dataset_proto::GranulePage& input) {
   GranulePage page{.granule = {input.granule_name(), input.platform(), input.granule_digest(),
                                decode_interval(input.granule_time()), input.granule_page_count(),
-                               input.granule_column_count()},
+                               input.granule_column_count(), input.instrument()},
                    .first_row = input.first_row(),
                    .first_column = input.first_column(),
                    .time = decode_interval(input.time()),
                    .lon = decode_interval(input.lon())};
+  const auto& sample = input.granule_sample();
+  for (int index = 0; index + 2 < sample.size(); index += 3) {
+    page.granule.sample.push_back(
+        {static_cast<std::uint32_t>(sample[index]), sample[index + 1], sample[index + 2]});
+  }
   page.footprints.reserve(input.footprints_size());
   for (const dataset_proto::Footprint& footprint : input.footprints()) {
     page.footprints.push_back({{footprint.row_begin(), footprint.row_end()},

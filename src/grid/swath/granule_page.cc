@@ -53,7 +53,9 @@ std::size_t estimate_page_memory_bytes(const Dataset& dataset) {
   std::size_t byte_count = 0;
   for (const auto& page : dataset.granule_pages) {
     byte_count += kAllocationBytes + sizeof(GranulePage) + page->granule.name.size() +
-                  page->granule.platform.size() + sizeof(Footprint) * page->footprints.size();
+                  page->granule.platform.size() + page->granule.instrument.size() +
+                  sizeof(ObservedCell) * page->granule.sample.size() +
+                  sizeof(Footprint) * page->footprints.size();
   }
   return byte_count;
 }

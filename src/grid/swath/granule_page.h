@@ -65,11 +65,20 @@ struct Footprint {
   Interval lon;
 };
 
+/// A cell of half a degree that holds pixels, and their times in minutes since 1970.
+struct ObservedCell {
+  std::uint32_t hash = 0;
+  std::int32_t first_minute = 0;
+  std::int32_t last_minute = 0;
+
+  bool operator==(const ObservedCell&) const = default;
+};
+
 /// What all pages of one granule state.
 struct GranuleIdentity {
   /// The file name.
   std::string name;
-  /// The satellite and the instrument, as far as the file states them.
+  /// Empty if the file names no satellite.
   std::string platform;
   /// Covers the stored values and the packings of all variables.
   std::uint64_t digest = 0;
@@ -77,6 +86,10 @@ struct GranuleIdentity {
   /// Only pages with pixels are stored.
   std::int64_t page_count = 0;
   std::int64_t column_count = 0;
+  /// Empty if the file names none.
+  std::string instrument;
+  /// See sources/swath/cell_sample.h.
+  std::vector<ObservedCell> sample;
 
   bool operator==(const GranuleIdentity&) const = default;
 };

@@ -209,13 +209,14 @@ Status add_variable(const SourceArray& array, const PixelCoordinates& coordinate
   return {};
 }
 
-std::string read_platform(const ArraySource& source) {
+/// Returns the first of the global attributes `names` that has a text, in a normal form.
+std::string read_label(const ArraySource& source, std::initializer_list<const char*> names) {
   constexpr std::size_t kMaxLength = 64;
-  for (const char* name : {"platform", "platform_name", "mission_name", "satellite_name"}) {
+  for (const char* name : names) {
     if (const std::string_view text = get_attribute_text(source.attributes, name); !text.empty()) {
-      std::string platform = to_lower_case(text.substr(0, kMaxLength));
-      std::erase_if(platform, [](char code) { return code == ' ' || code == '-' || code == '_'; });
-      return platform;
+      std::string label = to_lower_case(text.substr(0, kMaxLength));
+      std::erase_if(label, [](char code) { return code == ' ' || code == '-' || code == '_'; });
+      return label;
     }
   }
   return "";
@@ -239,7 +240,9 @@ Result<Granule> decode_granule(ArraySource& source, std::string_view file_name,
   for (const SourceArray& array : source.arrays) {
     file.array_names.push_back(array.name);
   }
-  granule.platform = read_platform(source);
+  granule.platform =
+      read_label(source, {"platform", "platform_name", "mission_name", "satellite_name"});
+  granule.instrument = read_label(source, {"instrument", "sensor"});
   NEARCUT_ASSIGN_OR_RETURN(granule.arrays.emplace_back(),
                            read_angles(*coordinates->lat, *coordinates, kPixelLatIndex));
   NEARCUT_ASSIGN_OR_RETURN(granule.arrays.emplace_back(),

@@ -26,8 +26,9 @@ struct Granule {
   /// Those of kPositionNames, and then the selected variables. The packings of the former have the
   /// missing values of the file.
   std::vector<PixelArray> arrays;
-  /// In lower case. Empty if the file names no satellite.
+  /// In lower case. Empty if the file names none.
   std::string platform;
+  std::string instrument;
   /// Has no axes, and the metadata of the selected variables.
   CfFile file;
 

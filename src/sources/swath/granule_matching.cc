@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "grid/step_copying.h"
+#include "sources/swath/cell_sample.h"
 
 namespace nearcut {
 namespace {
@@ -18,6 +19,26 @@ double get_duration(const Interval& time) { return time.max - time.min; }
 
 double get_overlap(const Interval& left, const Interval& right) {
   return get_duration({std::max(left.min, right.min), std::min(left.max, right.max)});
+}
+
+/// Returns whether `others` have at least half of the time and of the cells of `granule`.
+bool is_mostly_covered(const GranuleIdentity& granule,
+                       std::span<const GranuleIdentity* const> others) {
+  double seconds = 0;
+  for (const GranuleIdentity* other : others) {
+    seconds += get_overlap(granule.time, other->time);
+  }
+  const auto [shared_count, decided_count] = count_shared_cells(granule, others);
+  return 2 * seconds >= get_duration(granule.time) && shared_count > 0 &&
+         2 * shared_count >= decided_count;
+}
+
+/// Returns whether the samples prove that over three quarters of `granule` are not in `other`.
+bool is_mostly_outside(const GranuleIdentity& granule, const GranuleIdentity& other) {
+  constexpr std::int64_t kMinDecidedCount = 4;
+  const auto [shared_count, decided_count] = count_shared_cells(granule, std::array{&other});
+  return decided_count >= std::min(kMinDecidedCount, std::ssize(granule.sample)) &&
+         4 * shared_count < decided_count;
 }
 
 /// Granules with their time steps or their source.
@@ -77,8 +98,8 @@ class ChangePlanner {
       change_.dropped.without_position += summary.dropped.without_position;
       change_.dropped.without_time += summary.dropped.without_time;
     }
-    NEARCUT_RETURN_IF_ERROR(check_replaced_times());
-    change_.replaced_granule_count = std::ssize(replaced_seconds_);
+    NEARCUT_RETURN_IF_ERROR(check_replaced_granules());
+    change_.replaced_granule_count = std::ssize(replacements_);
     build_dataset(std::move(selected_indices));
     return std::move(change_);
   }
@@ -102,12 +123,13 @@ class ChangePlanner {
       if (other.digest == granule.digest) {
         return false;
       }
-      return make_error(ErrorCode::invalid_argument,
-                        "duplicate granule: '{}' ({}) and '{}' ({}) cover the same time with other "
-                        "values; omit one or, if they are from different satellites, ingest each "
-                        "with its own --attribute :platform=NAME",
-                        series_.sources[others.front()->indices.front()].file.path,
-                        format_times(other), path, format_times(granule));
+      return make_error(
+          ErrorCode::invalid_argument,
+          "duplicate granule: '{}' ({}) and '{}' ({}) cover the same time and area with other "
+          "values; omit one or, if they are from different satellites, ingest each "
+          "with its own --attribute :platform=NAME",
+          series_.sources[others.front()->indices.front()].file.path, format_times(other), path,
+          format_times(granule));
     }
     given_.add_index(granule, static_cast<std::int64_t>(source_index));
     const auto matches = stored_.find_same_granules(granule);
@@ -117,8 +139,20 @@ class ChangePlanner {
     const auto& [stored, steps] = *matches.front();
     const bool is_equal = matches.size() == 1 && stored->digest == granule.digest &&
                           std::ssize(steps) == granule.page_count;
-    if (is_equal || rule_ == GranuleConflictRule::keep_stored) {
+    if (is_equal) {
       return false;
+    }
+    if (rule_ == GranuleConflictRule::keep_stored) {
+      std::vector<const GranuleIdentity*> kept;
+      std::ranges::transform(matches, std::back_inserter(kept), &GranuleIndex::Entry::granule);
+      if (is_mostly_covered(granule, kept)) {
+        return false;
+      }
+      return make_error(ErrorCode::invalid_argument,
+                        "'{}' ({}) is not skipped, because dataset '{}' may have less than half of "
+                        "it, in the granule '{}' ({}); omit it, or pass --update to replace that",
+                        path, format_times(granule), existing_->name, stored->name,
+                        format_times(*stored));
     }
     if (rule_ == GranuleConflictRule::refuse) {
       return make_error(ErrorCode::invalid_argument,
@@ -129,21 +163,22 @@ class ChangePlanner {
                         format_times(*stored));
     }
     for (const GranuleIndex::Entry* match : matches) {
-      replaced_seconds_[match] += get_overlap(match->granule->time, granule.time);
+      replacements_[match].push_back(&granule);
     }
     return true;
   }
 
-  /// One hour must not replace a day.
-  [[nodiscard]] Status check_replaced_times() const {
-    for (const auto& [entry, seconds] : replaced_seconds_) {
-      if (const GranuleIdentity& stored = *entry->granule;
-          2 * seconds < get_duration(stored.time)) {
+  /// One hour must not replace a day, nor a regional cut its orbit.
+  [[nodiscard]] Status check_replaced_granules() const {
+    for (const auto& [entry, sources] : replacements_) {
+      if (const GranuleIdentity& stored = *entry->granule; !is_mostly_covered(stored, sources)) {
         return make_error(ErrorCode::invalid_argument,
-                          "the sources cover less than half of the granule '{}' ({}) of dataset "
+                          "the sources, such as '{}' ({}), may cover less than half of the granule "
+                          "'{}' ({}) of dataset "
                           "'{}', which they would replace; pass all its parts in one command, or "
                           "remove it first with `nearcut dataset remove-steps`",
-                          stored.name, format_times(stored), existing_->name);
+                          sources.front()->name, format_times(*sources.front()), stored.name,
+                          format_times(stored), existing_->name);
       }
     }
     return {};
@@ -151,7 +186,7 @@ class ChangePlanner {
 
   void build_dataset(std::vector<std::size_t> source_indices) {
     std::set<std::int64_t> discarded_steps;
-    for (const auto& [entry, seconds] : replaced_seconds_) {
+    for (const auto& [entry, sources] : replacements_) {
       discarded_steps.insert(entry->indices.begin(), entry->indices.end());
     }
     const auto is_kept_time = [&](double time_value) {
@@ -165,8 +200,8 @@ class ChangePlanner {
                       [&](std::size_t index) { return get_granule(index).digest; });
     std::map<double, std::pair<std::size_t, const GranulePage*>> steps;
     for (const std::size_t index : source_indices) {
-      const std::uint32_t slot =
-          compute_crc32c(as_byte_span(get_granule(index).platform)) % kPlatformSlotCount;
+      const std::string origin = get_granule(index).platform + get_granule(index).instrument;
+      const std::uint32_t slot = compute_crc32c(as_byte_span(origin)) % kPlatformSlotCount;
       for (const GranulePage& page : summaries_[index].pages) {
         double time_value = std::floor(page.time.min) + slot / (2.0 * kPlatformSlotCount);
         while (is_kept_time(time_value) || !steps.try_emplace(time_value, index, &page).second) {
@@ -203,20 +238,24 @@ class ChangePlanner {
   const GranuleConflictRule rule_;
   GranuleIndex stored_;
   GranuleIndex given_;
-  /// For each stored granule that is replaced, the part of its time that the sources cover.
-  std::map<const GranuleIndex::Entry*, double> replaced_seconds_;
+  /// For each stored granule that is replaced, the sources that overlap it.
+  std::map<const GranuleIndex::Entry*, std::vector<const GranuleIdentity*>> replacements_;
   GranuleChange change_;
 };
 
 }  // namespace
 
 bool are_same_granule(const GranuleIdentity& left, const GranuleIdentity& right) {
-  const bool may_share_platform = left.platform == right.platform || left.platform.empty() ||
-                                  right.platform.empty() || left.digest == right.digest;
+  const auto may_be_equal = [](const std::string& first, const std::string& second) {
+    return first == second || first.empty() || second.empty();
+  };
+  const bool may_share_origin =
+      left.digest == right.digest || (may_be_equal(left.platform, right.platform) &&
+                                      may_be_equal(left.instrument, right.instrument));
   const auto is_strictly_within = [](const Interval& inner, const Interval& outer) {
     return outer.min < inner.min && inner.max < outer.max;
   };
-  return may_share_platform &&
+  return may_share_origin && !(is_mostly_outside(left, right) && is_mostly_outside(right, left)) &&
          (left.time == right.time || is_strictly_within(left.time, right.time) ||
           is_strictly_within(right.time, left.time) ||
           2 * get_overlap(left.time, right.time) >

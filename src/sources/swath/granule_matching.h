@@ -9,8 +9,9 @@
 
 namespace nearcut {
 
-/// Returns whether two files hold the same observations, perhaps in different versions: they are
-/// not from different platforms, and share over half of the time of the shorter one.
+/// Returns whether two files may hold the same observations, perhaps in different versions: they
+/// are not from different platforms or instruments, and share over half of the time of the shorter
+/// one and a quarter of the cells of the smaller one.
 [[nodiscard]] bool are_same_granule(const GranuleIdentity& left, const GranuleIdentity& right);
 
 /// What happens to a granule that the dataset has with other values.

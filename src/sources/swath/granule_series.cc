@@ -10,6 +10,7 @@
 #include "sources/lint/source_linter.h"
 #include "sources/series/compatibility.h"
 #include "sources/series/series_profile.h"
+#include "sources/swath/cell_sample.h"
 
 namespace nearcut {
 namespace {
@@ -209,6 +210,9 @@ Result<GranuleSummary> read_summary(const Granule& granule, const SegmentLayout&
       add_to_digest(values, identity.digest);
     }
     identity.time.include_interval(page.time);
+    for (const ObservedCell& cell : page.granule.sample) {
+      add_cell_to_sample(cell, identity.sample);
+    }
     summary.pages.push_back(std::move(page));
   }
   identity.page_count = std::ssize(summary.pages);
@@ -274,7 +278,8 @@ Result<GranuleSummary> summarize_granule(const GranuleSeries& series, std::size_
   GranuleIdentity identity{
       .name = get_file_name(source),
       .platform = granule.platform,
-      .column_count = granule.is_track() ? layout.segment_shape.lon : granule.column_count};
+      .column_count = granule.is_track() ? layout.segment_shape.lon : granule.column_count,
+      .instrument = granule.instrument};
   return read_summary(granule, layout, std::move(identity), reader)
       .map_error(std::bind_front(add_source_path, source.file));
 }

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "grid/swath/pixel_position.h"
+#include "sources/swath/cell_sample.h"
 #include "sources/swath/footprint_builder.h"
 #include "storage/chunk_grid.h"
 
@@ -207,6 +208,7 @@ void PageReader::locate_pixels(GranulePage& page, DroppedCells& dropped) {
       } else {
         page.time.include_value(time[column]);
         page.lon.include_value(lon[column]);
+        add_pixel_to_sample(lat[column], lon[column], time[column], page.granule.sample);
         tiles_[row * shape.lon + column] =
             footprints.add_pixel(row, column, lat[column], lon[column]);
       }
