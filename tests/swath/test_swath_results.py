@@ -95,6 +95,21 @@ def test_partials_serve_other_versions_but_no_other_pixels(cluster, dataset_name
         count_cached_bytes(cluster, query)
 
 
+def test_box_that_cuts_a_granule_reuses_no_partial_of_the_whole(cluster, dataset_name, tmp_path):
+    """The second run has the granules of February 2 to March 4, which all span 08:00."""
+    paths = write_hours(tmp_path, range(8, 24 * 100, 24))
+    cluster.run("ingest", dataset_name, *paths, "--segment-shape", "1,180,180")
+
+    def make_query(first_date, last_date):
+        box = {"time": [f"2020-{first_date}T08:00:00", f"2020-{last_date}T08:00:00"]}
+        return make_mean_query(dataset_name, box)
+
+    outer = make_query("01-01", "04-05")
+    wait_until(lambda: count_cached_bytes(cluster, outer) > 0, "a query has reused a partial")
+    count_cached_bytes(cluster, make_query("02-02", "04-05"))
+    count_cached_bytes(cluster, make_query("01-01", "03-04"))
+
+
 def test_many_appends_keep_every_pixel(cluster, dataset_name, tmp_path):
     paths = write_hours(tmp_path, range(1, 36))
     cluster.run("ingest", dataset_name, paths[0], "--segment-shape", "16,90,180")
