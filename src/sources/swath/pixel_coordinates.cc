@@ -55,19 +55,16 @@ std::optional<PixelCoordinates> find_pair(const ArraySource& source, const Sourc
 }
 
 void find_times(const ArraySource& source, PixelCoordinates& coordinates) {
-  const auto has_dates = [](const SourceArray& array) {
-    return to_lower_case(get_attribute_text(array.attributes, "units")).find(" since ") !=
-           std::string::npos;
-  };
   coordinates.time = find_best_array(
       source,
       [&](const SourceArray& array) {
         return array.chunk_reader && has_dates(array) && is_along_pixels(array, coordinates);
       },
       [&](const SourceArray& array) {
-        return std::tuple(list_varying_dimensions(array).size(),
+        const std::size_t dimension_count = list_varying_dimensions(array).size();
+        return std::tuple(dimension_count > 0,
                           get_attribute_text(array.attributes, "standard_name") == "time",
-                          rank_coordinate(source, array));
+                          dimension_count, rank_coordinate(source, array));
       });
   if (coordinates.time == nullptr || count_elements(coordinates.time->shape) == 1) {
     coordinates.time_offset = find_best_array(
@@ -81,6 +78,11 @@ void find_times(const ArraySource& source, PixelCoordinates& coordinates) {
 }
 
 }  // namespace
+
+bool has_dates(const SourceArray& array) {
+  return to_lower_case(get_attribute_text(array.attributes, "units")).find(" since ") !=
+         std::string::npos;
+}
 
 std::vector<std::string> list_varying_dimensions(const SourceArray& array) {
   std::vector<std::string> names;

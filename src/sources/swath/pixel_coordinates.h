@@ -39,4 +39,7 @@ struct PixelCoordinates {
 [[nodiscard]] bool has_geographic_axes(const ArraySource& source,
                                        const PixelCoordinates& coordinates);
 
+/// Returns whether the units of `array` are a duration since a date.
+[[nodiscard]] bool has_dates(const SourceArray& array);
+
 }  // namespace nearcut

@@ -32,6 +32,23 @@ std::optional<PixelCoordinates> open_coordinates(const std::filesystem::path& pa
   return coordinates;
 }
 
+bool has_projection(const ArraySource& source) {
+  return std::ranges::any_of(source.arrays, [](const SourceArray& array) {
+    const std::string_view name = get_attribute_text(array.attributes, "grid_mapping_name");
+    return !name.empty() && name != "latitude_longitude";
+  });
+}
+
+/// Returns whether the dates of the cells are data beside a time axis, like the onset of melting.
+bool are_dates_data(const ArraySource& source, const PixelCoordinates& coordinates) {
+  const SourceArray* dates = coordinates.time;
+  return dates != nullptr && list_varying_dimensions(*dates).size() == 2 &&
+         get_attribute_text(dates->attributes, "standard_name") != "time" &&
+         std::ranges::any_of(source.arrays, [&](const SourceArray& array) {
+           return array.dimensions == std::vector{array.name} && has_dates(array);
+         });
+}
+
 bool follows_swath_convention(const ArraySource& source, const PixelCoordinates& coordinates) {
   const auto get_text = [&](std::string_view name) {
     return to_lower_case(get_attribute_text(source.attributes, name));
@@ -46,8 +63,9 @@ bool follows_swath_convention(const ArraySource& source, const PixelCoordinates&
     return true;
   }
   // A projected Level 3 product has the times of its observations too.
-  const bool is_gridded =
-      level.starts_with("l3") || level.starts_with("l4") || get_text("cdm_data_type") == "grid";
+  const bool is_gridded = level.starts_with("l3") || level.starts_with("l4") ||
+                          get_text("cdm_data_type") == "grid" || has_projection(source) ||
+                          are_dates_data(source, coordinates);
   const bool has_varying_time =
       coordinates.time_offset != nullptr ||
       (coordinates.time != nullptr && count_elements(coordinates.time->shape) > 1);
@@ -70,28 +88,28 @@ std::vector<double> sample_positions(const SourceArray& array) {
   return values;
 }
 
+/// Returns whether most sampled cells have moved by more than their spacing, which excludes the
+/// files of a staggered grid. Cells that repeat a position, such as those of a model's unused
+/// subdomain, are ignored.
 bool have_different_positions(const PixelCoordinates& left, const PixelCoordinates& right) {
-  // More than a change of precision.
-  constexpr double kMinDistanceDegrees = 1e-3;
-  const auto are_different = [](const SourceArray& first, const SourceArray& second) {
-    const std::vector<double> first_values = sample_positions(first);
-    const std::vector<double> second_values = sample_positions(second);
-    for (std::size_t index = 0; index < std::min(first_values.size(), second_values.size());
-         ++index) {
-      if (std::abs(std::remainder(first_values[index] - second_values[index], kFullCircle)) >
-          kMinDistanceDegrees) {
-        return true;
-      }
-    }
-    return false;
+  using Row = std::array<std::vector<double>, 2>;
+  const Row first{sample_positions(*left.lat), sample_positions(*left.lon)};
+  const Row second{sample_positions(*right.lat), sample_positions(*right.lon)};
+  const auto get_distance = [](const Row& row, std::size_t index, const Row& other_row,
+                               std::size_t other_index) {
+    return std::hypot(row[0][index] - other_row[0][other_index],
+                      std::remainder(row[1][index] - other_row[1][other_index], kFullCircle));
   };
-  return are_different(*left.lat, *right.lat) || are_different(*left.lon, *right.lon);
-}
-
-bool has_grid_mapping(const ArraySource& source) {
-  return std::ranges::any_of(source.arrays, [](const SourceArray& array) {
-    return array.attributes.contains("grid_mapping_name");
-  });
+  const std::size_t size =
+      std::min({first[0].size(), first[1].size(), second[0].size(), second[1].size()});
+  std::int64_t balance = 0;
+  for (std::size_t index = 1; index < size; ++index) {
+    const double spacing = get_distance(first, index, first, index - 1);
+    if (spacing > 0 && get_distance(second, index, second, index - 1) > 0) {
+      balance += get_distance(first, index, second, index) > spacing ? 1 : -1;
+    }
+  }
+  return balance > 0;
 }
 
 }  // namespace
@@ -105,7 +123,7 @@ bool are_swath_sources(const std::vector<std::filesystem::path>& paths, const Cf
   if (!first || follows_swath_convention(first_source, *first)) {
     return first.has_value();
   }
-  if (paths.size() == 1 || has_grid_mapping(first_source)) {
+  if (paths.size() == 1 || has_projection(first_source)) {
     return false;
   }
   ArraySource second_source;
