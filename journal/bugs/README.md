@@ -187,6 +187,8 @@
 - [SP1: a stored correction misread a later file of another encoding](sp1-stored-corrections.md)
 - [SP2: a float64 file took the decimal rule from float32 steps](sp2-widened-float32.md)
 - [SP3: an append unpacked its steps beside stored ones that were not](sp3-unapplied-slope.md)
+- [SW1: an append dropped or replaced another granule of the same time](sw1-simultaneous-granules.md)
+- [SW2: grids were taken for swaths](sw2-grid-as-swath.md)
 - [Two executions of a filter in one result segment](spliced-executions.md)
 - [zarr-python 2 read another version's chunks](short-blosc-chunk.md)
 - [A Python filter turned missing cells into -9.2e18](integer-of-nan.md)
