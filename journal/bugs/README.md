@@ -92,6 +92,8 @@
 - [I8: other statistics and depths joined a series](i8-statistic-and-depth.md)
 - [I9, TF5: sources in a directory were left out without a message](i9-omitted-sources.md)
 - [An ingest with `--replicas 3` was acknowledged with two replicas](ingest-replica-count.md)
+- [The values of a named input depended on the query's box](input-inherited-box.md)
+- [An annual mean joined July of a climatology, and a CSV series took 1e20 as a value](input-long-steps-and-fill-values.md)
 - [Tests that failed now and then](intermittent-ci-failures.md)
 - [K20: corrupt shards beside deleted ones were not always repaired](k20-damaged-replicas.md)
 - [K20: a gateway of a new cluster could not restart without etcd](k20-first-saved-catalog.md)

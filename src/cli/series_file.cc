@@ -1,6 +1,7 @@
 #include "cli/series_file.h"
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <regex>
 
@@ -68,6 +69,8 @@ Result<double> read_number(std::string field) {
 Result<Json> read_value(const std::string& field, char delimiter) {
   constexpr std::array kMissingWords = {"", "nan", "na", "n/a", "#n/a", "null"};
   constexpr std::array kMissingCodes = {-99.9, -99.99, -999.0, -999.9, -999.99, -9999.0};
+  // Below the fill values 1e20, also as a float32, and 9.97e36.
+  constexpr double kMinFillMagnitude = 9.99e19;
   if (std::ranges::count(kMissingWords, to_lower_case(field)) != 0) {
     return Json();
   }
@@ -76,7 +79,7 @@ Result<Json> read_value(const std::string& field, char delimiter) {
                       "the comma in '{}' may separate decimals or thousands; write 1234.5", field);
   }
   NEARCUT_ASSIGN_OR_RETURN(const double number, read_number(field));
-  if (std::ranges::count(kMissingCodes, number) != 0) {
+  if (std::ranges::count(kMissingCodes, number) != 0 || std::abs(number) >= kMinFillMagnitude) {
     return make_error(ErrorCode::invalid_argument,
                       "{} may be a code for a missing value; leave the field empty if it is, or "
                       "else give the series as JSON",

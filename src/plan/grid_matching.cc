@@ -199,6 +199,11 @@ std::optional<PeriodUnit> find_phase_unit(const Axis& axis) {
 
 int make_day_key(double month, double day) { return static_cast<int>(month * 100 + day); }
 
+int get_day_key(Calendar calendar, double time) {
+  const DateTime date = to_date_time(calendar, time);
+  return make_day_key(date.month, date.day);
+}
+
 /// Returns a number for each cell of the time axis of `grid`, which is equal for equal phases. That
 /// of a calendar day is the same in all calendars.
 std::vector<int> list_phase_keys(const Grid& grid, PeriodUnit unit) {
@@ -211,13 +216,53 @@ std::vector<int> list_phase_keys(const Grid& grid, PeriodUnit unit) {
                          ? make_day_key(coordinates[0].values[step], coordinates[1].values[step])
                          : static_cast<int>(time.values[step]));
     } else if (const double midpoint = get_step_midpoint(time, step); unit == PeriodUnit::day) {
-      const DateTime date = to_date_time(grid.calendar, midpoint);
-      keys.push_back(make_day_key(date.month, date.day));
+      keys.push_back(get_day_key(grid.calendar, midpoint));
     } else {
       keys.push_back(get_phase(grid.calendar, unit, midpoint) + 1);
     }
   }
   return keys;
+}
+
+/// Refuses a step of `stream` that spans several phases of the climatology `input`. One of
+/// calendar days that lacks the days around a step may consist of such composites.
+Status check_step_durations(const SeriesGrid& stream, const Grid& input, PeriodUnit unit) {
+  constexpr double kMaxPhaseCount = 1.5;
+  const Axis& time = *stream.grid.time;
+  // The series of a stride has bounds, since its spacing is no duration.
+  if (!has_kind(time, AxisKind::time) ||
+      (time.lower_bounds.empty() && !stream.time_series.lower_bounds.empty())) {
+    return {};
+  }
+  const Calendar calendar = stream.grid.calendar;
+  const std::optional<Cadence> cadence =
+      time.lower_bounds.empty() ? std::optional(make_cadence(stream)) : std::nullopt;
+  const std::vector<int> input_keys = list_phase_keys(input, unit);
+  const double max_duration =
+      kMaxPhaseCount *
+      get_mean_seconds(calendar, unit == PeriodUnit::season ? unit : PeriodUnit::month);
+  for (std::int64_t step = 0; step < time.size(); ++step) {
+    if (cadence && !cadence->is_regular(step)) {
+      continue;
+    }
+    const double duration =
+        cadence ? cadence->get_duration(step) : time.upper_bounds[step] - time.lower_bounds[step];
+    const auto has_day = [&](double day_offset) {
+      const double day = get_step_midpoint(time, step) + day_offset * kSecondsPerDay;
+      return std::ranges::count(input_keys, get_day_key(calendar, day)) != 0;
+    };
+    if (duration > max_duration ||
+        (unit == PeriodUnit::day && duration > kMaxPhaseCount * kSecondsPerDay && has_day(-1) &&
+         has_day(1))) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the query's time step {} lasts {:g} days, and thus spans several cells of "
+                        "its axis '{}'; use the input before 'resample', or one whose 'group_by' "
+                        "has the length of the steps",
+                        format_time_value(calendar, time.values[step]), duration / kSecondsPerDay,
+                        input.time->name);
+    }
+  }
+  return {};
 }
 
 Indices match_phases(const Grid& stream, const Grid& input, PeriodUnit unit) {
@@ -303,6 +348,7 @@ Result<Indices> match_axis(const SeriesGrid& stream_grid, const SeriesGrid& inpu
   }
   if (const auto unit = find_phase_unit(input);
       unit && (is_dimension_of_kind(stream, AxisKind::time) || unit == find_phase_unit(stream))) {
+    NEARCUT_RETURN_IF_ERROR(check_step_durations(stream_grid, input_grid.grid, *unit));
     return match_phases(stream_grid.grid, input_grid.grid, *unit);
   }
   // The filter `point` leaves a cell that is no dimension.

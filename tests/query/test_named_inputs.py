@@ -288,6 +288,49 @@ def test_daily_series_is_refused_for_monthly_steps(sst, index):
         query.derive("sst_mean", "index:values").explain()
 
 
+def join_climatology(query, source, group_by):
+    normal = source.select().reduce_time(group_by=group_by)
+    return query.with_inputs(normal=normal).derive("joined", "normal:sst_mean")
+
+
+@pytest.mark.parametrize(
+    ("period", "group_by"),
+    [
+        ("year", "season"),
+        ("year", "month"),
+        ("season", "month"),
+        ("season", "calendar_day"),
+        ("month", "calendar_day"),
+        ("8 days", "calendar_day"),
+    ],
+)
+def test_step_that_spans_several_phases_of_a_climatology_is_refused(sst, period, group_by):
+    query = sst.select().reduce_time(resample=period)
+
+    with pytest.raises(nearcut.InvalidQueryError, match=f"several cells of its axis '{group_by}'"):
+        join_climatology(query, sst, group_by).explain()
+
+
+def test_annual_steps_without_bounds_are_refused_for_a_monthly_climatology(cluster, sst, tmp_path):
+    annual = ingest_random_values(cluster, tmp_path, 6, [182, 547, 912, 1277], LAT, LON)
+
+    with pytest.raises(nearcut.InvalidQueryError, match="several cells of its axis 'month'"):
+        join_climatology(annual.select(), sst, "month").explain()
+
+
+def test_step_within_a_phase_of_a_climatology_is_accepted(cluster, sst, tmp_path):
+    pentads = ingest_random_values(cluster, tmp_path, 7, np.arange(2, 360, 5), LAT, LON)
+
+    for query, source, group_by in (
+        (sst.select().reduce_time(resample="season"), sst, "season"),
+        (sst.select().reduce_time(resample="month"), sst, "month"),
+        (sst.select().reduce_time(resample="8 days"), sst, "month"),
+        (sst.select().stride(time=100), sst, "calendar_day"),
+        (pentads.select(), pentads, "calendar_day"),
+    ):
+        assert join_climatology(query, source, group_by).to_xarray().joined.notnull().any()
+
+
 def test_statistics_count_the_inputs(sst):
     def run_query(query):
         def try_query():
@@ -358,6 +401,8 @@ def test_command_line_takes_a_query_file_and_a_series_file(
     [
         ("time,a,b\n2020-01-01,1,2\n", "name that column 'values'"),
         ("time,oni\n2020-01-01,-99.99\n", "line 2: -99.99 may be a code for a missing value"),
+        ("time,oni\n2020-01-01,1e20\n", "line 2: 1e20 may be a code"),
+        ("time,oni\n2020-01-01,-9.96921e+36\n", "line 2: -9.96921e+36 may be a code"),
         ("time,oni\n01/02/2020,1\n", "ambiguous"),
         ("time,oni\n2020.04,1\n", "ambiguous"),
     ],
