@@ -18,8 +18,8 @@ constexpr Time kMaxWriteBurst = std::chrono::seconds(10);
 constexpr Time kRemovalDelay = std::chrono::seconds(20);
 /// A complete job's last frames are rarely lost, so its roots must save much to stay for a day.
 constexpr double kMinRootInputRatio = 1000;
-/// The cached partials of fewer tasks serve a repeated query as fast as their root does.
-constexpr std::int64_t kMinCachedRootTaskCount = 4;
+/// The root of a single task is that task's own entry.
+constexpr std::int64_t kMinCachedRootTaskCount = 2;
 
 }  // namespace
 
