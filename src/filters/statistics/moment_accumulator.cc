@@ -452,9 +452,16 @@ HWY_INLINE void merge_other_arrays(const MomentAccumulator& left, const MomentAc
 }
 
 HWY_INLINE void merge_arrays(const MomentAccumulator& left, const MomentAccumulator& right) {
+  constexpr std::size_t kPrefetchCellCount = 128;
   const DoubleVector zeros = hn::Zero(kDoubles);
   const std::size_t cell_count = left.counts.size();
   for (std::size_t index = 0; index < cell_count; index += kDoubleLaneCount) {
+    // The states of a long rolling window exceed the processor's cache.
+    if (!left.sums.empty()) {
+      const std::size_t later_index = std::min(index + kPrefetchCellCount, cell_count);
+      __builtin_prefetch(left.counts.data() + later_index);
+      __builtin_prefetch(left.sums.data() + later_index);
+    }
     const DoubleVector counts = load_counts(right, index);
     const DoubleMask mask =
         hn::And(hn::Gt(counts, zeros),

@@ -31,16 +31,19 @@ bool advance_crossing_search(const CrossingSearch search, const double* values,
     const DoubleVector thresholds = hn::IfThenElse(is_rising, upper, lower);
     const DoubleMask is_exact = hn::Eq(differences, thresholds);
     const DoubleMask is_found = hn::Or(is_exact, hn::Or(is_rising, is_falling));
-    const DoubleVector shares =
-        hn::Div(hn::Sub(differences, thresholds), hn::Sub(differences, previous));
-    const DoubleVector levels =
-        hn::IfThenElse(is_exact, level, hn::Sub(level, hn::Mul(shares, distance)));
-    hn::Store(hn::IfThenElse(is_found, levels, hn::Load(kDoubles, &search.levels[cell])), kDoubles,
-              &search.levels[cell]);
     const DoubleMask has_ended =
         hn::Or(is_found, hn::AndNot(hn::Eq(differences, differences), hn::Eq(previous, previous)));
-    hn::Store(hn::IfThenElse(has_ended, hn::Set(kDoubles, kNan), references), kDoubles,
-              &search.references[cell]);
+    // A search ends once, so most levels need no division and only one store.
+    if (!hn::AllFalse(kDoubles, has_ended)) {
+      const DoubleVector shares =
+          hn::Div(hn::Sub(differences, thresholds), hn::Sub(differences, previous));
+      const DoubleVector levels =
+          hn::IfThenElse(is_exact, level, hn::Sub(level, hn::Mul(shares, distance)));
+      hn::Store(hn::IfThenElse(is_found, levels, hn::Load(kDoubles, &search.levels[cell])),
+                kDoubles, &search.levels[cell]);
+      hn::Store(hn::IfThenElse(has_ended, hn::Set(kDoubles, kNan), references), kDoubles,
+                &search.references[cell]);
+    }
     hn::Store(differences, kDoubles, &search.differences[cell]);
     has_open_search |= !hn::AllFalse(kDoubles, hn::AndNot(has_ended, is_open));
   }
