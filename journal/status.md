@@ -136,7 +136,7 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 |---|---|---|
 | Named inputs, coordinates, the new filters, match-ups, filters in Python; detection of nondeterminism | Met | [Inputs](design/named-inputs.md), [filters](design/lags-levels-regions.md), [Python](design/python-filters.md), [match-ups](design/track-queries.md) |
 | Each study is one query, equals xarray or SciPy, and delivers at most twice its answer | Met; the bytes of studies 16 and 17 were not checked | |
-| 5 times tuned xarray at both sizes | Met for studies 6, 7 and 18. **Missed** at the small size for 9 (in one of three runs), 10, 13 and 17, and at both for 4, 5, 8, 14, 15 and 16: 1.4 to 4.9. | [Figures and causes](measurements/analysis-studies.md); only 15 to 17 ran on an idle machine |
+| 5 times tuned xarray at both sizes | Met for studies 6, 7 and 18. **Missed** at the small size for 9 (in one of three runs), 10, 13 and 17, and at both for 4, 5, 8, 14, 15 and 16: 1.4 to 4.9. | [Figures and causes](measurements/analysis-studies.md), with one later run of all studies on an idle machine |
 | 2,000 regions in 1.5 scans | **Missed:** 1.7 to 5.8; in CPU time 1.44 to 3.4 | |
 | A Python filter of one cell at half the rate of C++ | Met: 0.64 to 1.03 | |
 | The seven recipes run in CI | Met | |

@@ -104,5 +104,14 @@ On 32 storage processes of a busy machine, monthly means at a ratio of 40 had 5,
 A job without partitions does not wait for the nodes' lists, so its first tasks may run. Why the first repeat has more of them is unknown; on eight nodes it had at most 7. At full size, 20 times needs 1.6 s for 1,800 roots and 134 MB of
 results, **which was not measured.** A root above 1/1,000 of its input is not kept, which excludes monthly means at ratios below about 12.
 
+At first, only roots of four or more tasks were kept, on the guess that fewer cached partials serve a repeat as fast. [On 60 machines](../measurements/repair-on-60-machines.md), 768 days gave each of the 1,800
+roots three tasks, so no root was kept. The full size has 41 per root. The guess was wrong, and the threshold is now two. A mean with 1,800 roots of three tasks, on eight storage processes of a
+busy machine, alternated three times with four repeats each. All results were equal.
+
+| Least tasks of a root | Tasks of a repeat | Seconds | CPU seconds | Input served from the store |
+|---|---|---|---|---|
+| 4 | 5,400 to 5,417 | 0.32 to 0.68 | 1.5 to 4.0 | 51 to 94% |
+| **2** | 0 | 0.16 to 0.33 | 0.4 to 1.2 | 100% |
+
 Another query, or the same after an append, still runs every task. Its regridded steps are now grouped by stored tile. Before, a lookup tested the entries of all tiles on both replicas, which
 cost more than the scan for one day of 1,800 tiles on four nodes.

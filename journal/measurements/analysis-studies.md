@@ -27,6 +27,43 @@ its answer, because the gradient's components were outputs too.
 
 The target is 1.5. [Lags, levels and regions](../design/lags-levels-regions.md#regions) has the causes.
 
+## All studies on an idle machine
+
+One run of `./run bench operations --parts studies`, pinned to 8 cores of an idle 32-core machine, after the two kept changes below. Every listed answer was compared. A timeout of 400 s
+ended the run before the last four studies of the large size. Two more runs of the small size differed by up to half (eddy kinetic energy: 3.3 and 4.1).
+
+| Study | Small: seconds, peer, speedup | Ten times as large |
+|---|---|---|
+| Cumulative heatwave intensity | 0.202, 0.452, **2.2** | 0.783, 2.654, **3.4** |
+| Heatwave area | 0.022, 0.069, **3.1** | 0.088, 0.130, **1.5** |
+| Degree heating weeks | 0.054, 0.131, **2.4** | 0.189, 0.705, **3.7** |
+| Eddy kinetic energy | 0.137, 0.383, **2.8** | 0.485, 3.015, 6.2 |
+| Heat content | 0.046, 0.110, **2.4** | 0.173, 0.606, **3.5** |
+| Mixed layer depth | 0.041, 0.131, **3.2** | 0.160, 0.862, 5.4 |
+| Means of 66 regions | 0.074, 0.531, 7.1 | 0.192, 4.297, 22.4 |
+| `saved_climatology` | 0.158, 1.050, 6.6 | 0.373, 11.206, 30.1 |
+| `shelf_mask` | 0.094, 0.559, 6.0 | 0.299, 4.511, 15.1 |
+| `sea_level_correlation` | 0.168, 0.526, **3.1** | 0.249, 4.331, 17.4 |
+| `nino_regression` | 0.305, 0.662, **2.2** | Not reached |
+| `nearest_matchups` | 0.090, 0.146, **1.6** | Not reached |
+| `window_matchups` | 0.090, 0.273, **3.0** | Not reached |
+| `python_peak_day` | 0.147, 0.373, **2.5** | Not reached |
+
+## What was tried
+
+No variant changed a bit of these results. **The kept changes were compared only on a busy machine;** the figures above show no gain over the first table.
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| Merges of moments prefetch their target | Large degree heating weeks: 1.34 to 1.43 CPU seconds instead of 1.61 to 1.77, in three alternating runs | Yes |
+| `find_level` divides and stores levels only where a search ends | Its kernel has 19% of the profile instead of 23%; the total is within the noise | Yes |
+| Prefetch the next day's thresholds; keep a window's totals in registers; reuse its rank | At most 3% of the profile together. The misses moved into the prefetches. | No |
+| Below 8 tasks, divide tasks from 10 ms on | Idle, small size: heat content 27 and 37 ms instead of 45 and 46, with 8 tasks for 4. The plans of the heatwaves and degree heating weeks stay. | No: it affects all short queries, whose throughput was not measured |
+| That below 7 tasks, at up to 44% more CPU time per division | Idle: heatwave intensity 150 ms instead of 174 to 240, for 0.64 to 0.78 CPU seconds instead of 0.41 to 0.49. Its speedup is then 3. | No |
+| Below 8 tasks, at nearly any cost | Heatwave intensity has 16 tasks, reads 907 MB instead of 197, and is slower | No |
+
+More tasks alone therefore reach 5 in none of the studies that were tried. Tiles smaller than a chunk each fetch the whole chunk.
+
 ## What stands in the way
 
 | Study | Measurement |
@@ -34,5 +71,5 @@ The target is 1.5. [Lags, levels and regions](../design/lags-levels-regions.md#r
 | The small sizes | They have 1 to 7 tasks for 8 cores. The planner divides no task below 25 ms, or at a cost of more than 6% of CPU time. |
 | Heatwave intensity | 12 tasks, with a flat profile; see [the thresholds](../design/heatwave-thresholds.md). |
 | Heatwave area | One task at both sizes: the dataset has one tile, which a spatial sum does not divide, and the 61 steps are fewer than the halo of 86. |
-| Degree heating weeks | 1.17 CPU seconds for 47 million values. A window of 84 steps holds 1 kB per cell, and merging that state is a fifth of the time. |
+| Degree heating weeks | 1.17 CPU seconds for 47 million values. A window of 84 steps holds 1 kB per cell, and merging that state is a sixth of the time. |
 | Heat content, mixed layer | The filter's kernel is about a quarter of the CPU time. The rest reads, sends and decodes float32 chunks, most of them between nodes, while the peer's are uncompressed and local. Placing a column's levels on the same nodes would remove the sending. |

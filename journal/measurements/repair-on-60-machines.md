@@ -38,4 +38,11 @@ about half of the bytes, and the runs are short.** The Python client verified sa
 3. **The median job ended at 45 and 48% of the run** on hard disks, and at 59% on fast ones. The simulation's 32% is for 400 nodes and jobs three times as long, so this neither
    confirms nor refutes it. The jobs read 1.08 and 1.11 times their distinct bytes, against 1.6 on fast disks at full size.
 
-No repeat reused a merged root: each ran all 5,400 tasks. The run cost 19 core-hours.
+No repeat reused a merged root: each ran all 5,400 tasks, because roots of three tasks [were not kept then](../design/partial-store.md#roots-of-a-repeated-query). The run cost 19 core-hours.
+
+## The replaced combiners
+
+A combiner is replaced if it lags by 100 ms and its filters have lately taken 2.5 times as long as those of the other nodes. The nine replacements cost one to three executions each. Five came in the first 0.5 s of
+one job, and four of those nodes then had the same CPU use as their peers. The likely cause is that filters are timed by the wall clock: early in a job, one preemption of some tens of milliseconds on a single core exceeds that ratio.
+This was not reproduced, and **the rule is unchanged.** CPU time would not show a node whose core is contended, and requiring several slow tasks would delay the reaction to a slow node. The next thing to try is to
+compare the lag with that of the job's other combiners.

@@ -274,12 +274,14 @@ def test_cached_query_keeps_its_bytes_when_a_node_misses_a_correction():
         assert is_old_version_unchanged
 
 
-def test_repeated_large_query_takes_the_roots_of_its_first_run():
+@pytest.mark.parametrize("segment_day_count", [4, 64])
+def test_repeated_large_query_takes_the_roots_of_its_first_run(segment_day_count):
     with (
         start_cluster(3, 1, arguments=["--threads", 2], uses_cache=True) as cluster,
         nearcut.connect(cluster.config_path) as client,
     ):
-        options = ["--days", 128, "--resolution", 0.5, "--segment-shape", "4,180,720"]
+        shape = f"{segment_day_count},180,720"
+        options = ["--days", 128, "--resolution", 0.5, "--segment-shape", shape]
         cluster.run("generate", "sst", *options)
         filters = [{"name": "regrid", "resolution": 30}, REDUCERS[3][0]]
         query = make_query("sst", filters, lon=[-180, 0])
