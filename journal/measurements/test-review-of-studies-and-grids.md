@@ -1,8 +1,8 @@
 # Review of the tests that changed with studies, grids and swaths
 
 The reviewer was an independent reviewer (a model), who wrote none of the changes. The review covers every change from 6f9cbf32
-to d4669e4e to a test that existed at 6f9cbf32, and the new tests with processes. The verdicts come from reading, unless a run is
-named. Runs used the release build on a 32-core machine with a load average of 50 to 120.
+to 5b1ea002 to a test that existed at 6f9cbf32, and the new tests with processes. The verdicts come from reading, unless a run is
+named. Runs used the release build on a 32-core machine with a load average of up to 120.
 
 No change that was read hides a defect of the product.
 
@@ -28,6 +28,7 @@ No change that was read hides a defect of the product.
 | `CASES_BEYOND_CDO` | Adds `lags` and `linear_track` | Justified: in a run, CDO opened neither file. Their other formats are checked, no earlier case left the CDO check, and every built-in filter still needs a case. |
 | `test_registered_filters.py` | ABI version 3 is refused instead of 2 | Equal: 2 is now valid. |
 | The console's other tests, `simd_targets_test.cc`, `partition_slots_test.cc`, `segment_load_test.cc` | New selectors and signatures | Equal. The dataset of the SIMD test draws the same values for one level. |
+| `input_reference.py`, `draw_box` | The reference ignores an inherited box, and boxes cut through cells | Stricter: the reference no longer copies the planner's rule. |
 
 The remaining changes add cases or rename paths.
 
@@ -66,4 +67,8 @@ These were found by reading, and fixed. None was seen to fail.
 | `test_repeated_large_query_takes_the_roots_...` | One corrupt byte in 500 can miss a small root, whose offset depends on the order of writes | One byte in 16 |
 
 The new tests of faults, reuse, named inputs, swath results, tiles, Zarr, search, Python filters and memory passed once while each node
-was stopped for 60 to 200 ms with a probability of 0.3 per second. Longer stalls were not tried.
+was stopped for 60 to 200 ms with a probability of 0.3 per second. Most of them also passed with stops of 0.4 to 1.5 s.
+
+**One failure is unexplained.** With those longer stops, the fixture `Sources`, which injects no fault, failed because two storage nodes refused
+connections until the query gave up. The kernel logged no crash, and the harness had deleted the nodes' logs. In 48 further runs of that
+fixture with twice as many stops, it did not recur. So `test_reuse.py` ran only with the short stops. Next: keep the logs of a cluster whose test fails.
