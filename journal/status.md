@@ -68,7 +68,7 @@ On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), w
 |---|---|---|
 | Bound plan; the store; both kinds of entry; baselines; scans by generation; `explain`; `working-day` | Met. Tasks fetch the other replica's entries instead of going there. | [Keys](design/reuse-keys.md), [store](design/partial-store.md) |
 | A working day: twice the jobs, a third of the wait, 4 times 0.2.0 | **Missed:** 1.18, 0.55 and 1.3, on 640 days | An entry of a regrid by 5 is a quarter of the bytes that it replaces. Admitting it at a second miss added 17% of disk traffic. |
-| The same query again: 20 times at a ratio of 10 or more | **Missed:** 9.8 at full size, where 74,000 tasks take 3.4 s; locally 7 to 27 from disk, and 77 from memory | |
+| The same query again: 20 times at a ratio of 10 or more | **Missed:** 9.8 at full size, where 74,000 tasks take 3.4 s; locally 7 to 27 from disk, and 77 from memory | Repeats now reuse merged roots, which takes a third to a half of the time locally; not measured at full size |
 | At a ratio of 4: 5 times, or 1.3 times the delivery | Met: 6.5 locally; 29.6 s at full size, the time of its delivery | |
 | Another period, grouping, statistic or inner box: a tenth of the bytes | Met: 0.5% at full size, 1 to 5% locally. **Missed** for a box that cuts cells on four sides of a two-tile dataset: 103%. | |
 | After an append or correction, 3% | Met locally: 0.7% and 2.2% | |
@@ -136,7 +136,7 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 |---|---|---|
 | Named inputs, coordinates, the new filters, match-ups, filters in Python; detection of nondeterminism | Met | [Inputs](design/named-inputs.md), [filters](design/lags-levels-regions.md), [Python](design/python-filters.md), [match-ups](design/track-queries.md) |
 | Each study is one query, equals xarray or SciPy, and delivers at most twice its answer | Met; the bytes of studies 16 and 17 were not checked | |
-| 5 times tuned xarray at both sizes | Met for studies 6, 7 and 18. **Missed** at the small size for 9 (in one of three runs), 10, 13 and 17, and at both for 4, 5, 8, 14, 15 and 16: 1.4 to 4.9. | [Figures and causes](measurements/analysis-studies.md), with one later run of all studies on an idle machine |
+| 5 times tuned xarray at both sizes | **Missed** by most: 1.4 to 4.9. The saved climatology, the shelf mask and the regions meet it at both sizes, and five more studies at the large one in some or all runs. | [Figures and causes](measurements/analysis-studies.md); small queries have too few tasks |
 | 2,000 regions in 1.5 scans | **Missed:** 1.7 to 5.8; in CPU time 1.44 to 3.4 | |
 | A Python filter of one cell at half the rate of C++ | Met: 0.64 to 1.03 | |
 | The seven recipes run in CI | Met | |
@@ -151,19 +151,20 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 | The main job on real swaths equals NumPy | Met for AMSR2, MODIS, ASCAT and Jason-1 | [Swaths](design/swaths.md) |
 | 10 times pyresample | Met: 74 times, and 10 times NumPy with Dask | |
 | Stored bytes, 1.2 times NetCDF | Met on generated orbits (0.75), ASCAT and Jason-1. **Missed** on single cut granules: 1.9 and 4.8. | An empty tile takes 12 KiB |
+| The main job on ordinary grids is no slower | Met: `./run bench scan --seed 71` on an idle machine gave 2.54 to 3.00 GB per CPU second at 4cdc8272, and 2.48 to 2.94 at 6f9cbf32, in five alternating runs | |
 | Fault tests, memory tests, saved datasets | Met. A result of pixels cannot be saved. | |
 
-**Limit of the design:** every node holds 1 kB of metadata per page of a swath, so ten years of MODIS would not fit.
+**Limit of the design:** every node holds 1.5 kB of metadata per page of a swath, so ten years of MODIS would not fit.
 
 ## 44: Other tools and the manual
 
 | Target | State | Evidence |
 |---|---|---|
 | Zarr, tiles, the console's map, search, GeoTIFF | Met. GDAL stood in for QGIS. | [Zarr](design/zarr-endpoint.md), [tiles](design/map-tiles.md), [search](design/search-and-geotiff.md) |
-| A failure is never read as fill values | Met, **except** that GDAL does so when it cannot connect | The server cannot prevent that |
+| A failure is never read as fill values | Met, **except** that GDAL and zarr-python 2 do so when they cannot connect | The server cannot prevent that |
 | A warm tile in 100 ms; a cold global view in 2 s | Met: 35 ms and 0.46 s. **Missed** for a day's first coarse tile at each gateway: 0.4 s. | |
-| Zarr at half the native rate | Met without Dask: 0.73 to 0.79. **Borderline** with it: 0.43 to 0.53. | |
-| The guide with figures; the README | Met: seven pages | |
+| Zarr at half the native rate | Met without Dask: 0.73 to 0.79. **Borderline** with it: 0.43 to 0.53. | URLs without a number [changed their codec](bugs/short-blosc-chunk.md) afterwards |
+| The guide with figures; the README | Met: a tester (model) followed its seven pages from the packages, also with real data | |
 
 ## 45: Promises
 
@@ -175,8 +176,13 @@ and eight other bugs, which are fixed. One test is weaker than before: the bound
 | Reuse | 27,564 right answers during 31 faults; no restored checkpoint and no partition | None |
 | Detached jobs and saved datasets | 352 equal results and 248 refreshes | **`--save-as --replace` could replace ingested data and reset its access list;** an endless wait; a job that failed by a race |
 | Replica counts | 3,006 right answers; no rack, partition or etcd fault | An ingest of three replicas could commit two; maintenance could hide a second failure |
+| All features, with the cache on, last at 17dae34d | 12,973 reads and 1,013 ingests during 114 single faults; no power loss and no TLS | A job was shown as completed up to a second before every gateway served its version |
+| Studies | None | Missing times read as 1970; built-in names hid registered filters; `round()` of a missing cell in Python; series with a time zone; the outer cells of a regridded input; long steps beside a climatology |
+| Swaths and grids | None | **`--update` and `--skip-existing` could discard another granule;** some grids were taken for swaths |
+| Zarr, tiles, search, GeoTIFF | About 120 reads beside changes and faults | zarr-python 2 accepted a chunk of another version |
 
-A [review of the changed tests](measurements/test-review-of-reuse-jobs-and-pools.md) found five weaker ones.
+A [review of the changed tests](measurements/test-review-of-reuse-jobs-and-pools.md) found five weaker ones, and [a later one](measurements/test-review-of-studies-and-grids.md) four, of which one is restored.
+**Unexplained:** under injected stalls, two storage nodes of a test's set-up once refused connections for good. The logs were lost, and 48 more runs did not repeat it.
 One of 1,300 simulation seeds (1206 at commit 83bc39d) refused a query with an unexplained full queue.
 
 Whole sanitizer runs, 100,000 seeds and the final run at full size are not reached. Six test files under ThreadSanitizer showed no race, but 14 of their 72 tests

@@ -72,6 +72,7 @@
 - [H6: a repeated append succeeded before its version was published](h6-unpublished-repetition.md)
 - [H7: clients abandoned an advancing reduction](h7-reconnect-progress.md)
 - [H8: time means blocked all other large reductions](h8-combiner-backfill.md)
+- [New built-in filters replaced registered ones](hidden-registered-filters.md)
 - [I1: tripolar grids loaded as regular ones](i1-nominal-axes.md)
 - [I10: a zeroed record became the first step](i10-zeroed-record.md)
 - [I11: Zarr codecs were refused, and nested keys not found](i11-zarr-codecs.md)
@@ -94,6 +95,7 @@
 - [An ingest with `--replicas 3` was acknowledged with two replicas](ingest-replica-count.md)
 - [The values of a named input depended on the query's box](input-inherited-box.md)
 - [An annual mean joined July of a climatology, and a CSV series took 1e20 as a value](input-long-steps-and-fill-values.md)
+- [A Python filter turned missing cells into -9.2e18](integer-of-nan.md)
 - [Tests that failed now and then](intermittent-ci-failures.md)
 - [K20: corrupt shards beside deleted ones were not always repaired](k20-damaged-replicas.md)
 - [K20: a gateway of a new cluster could not restart without etcd](k20-first-saved-catalog.md)
@@ -125,6 +127,7 @@
 - [LQ3: one late quota response let a user exceed the limit of running queries](lq3-late-quota-response.md)
 - [LQ4: registered reducers are slow on small nodes (open)](lq4-filter-restarts.md)
 - [Maintenance suspended the repair of a substitute's lost files](maintenance-substitute.md)
+- [xarray read a missing `time_of_max` as 1970](missing-time-as-epoch.md)
 - [N1: `convert_units` took effect after a later `regrid`](n1-conversion-before-regrid.md)
 - [N2: the regrid of a constant exceeded it](n2-regrid-of-equal-floats.md)
 - [N3: packed zeros became non-zero at large regrid ratios](n3-regrid-at-large-ratio.md)
@@ -182,6 +185,8 @@
 - [S7: an admitted query failed for combine memory](s7-single-task-combiner.md)
 - [S8 = C11: PNG downloads exceeded the memory budget](s8-png-memory.md)
 - [A saved result could replace ingested data](saved-over-ingested.md)
+- [A series with a time zone was shifted by one period](series-time-zone.md)
+- [zarr-python 2 read another version's chunks, and uninitialized memory](short-blosc-chunk.md)
 - [SM1: undoing the restore of an old backup lost data](sm1-restore-expires-needed-version.md)
 - [SM2: one failed directory listing failed an append](sm2-directory-read-error.md)
 - [SM3: the restore of an old backup deleted a shard of the current catalog](sm3-copy-of-discarded-fork.md)
@@ -189,14 +194,9 @@
 - [SP1: a stored correction misread a later file of another encoding](sp1-stored-corrections.md)
 - [SP2: a float64 file took the decimal rule from float32 steps](sp2-widened-float32.md)
 - [SP3: an append unpacked its steps beside stored ones that were not](sp3-unapplied-slope.md)
+- [Two executions of a filter in one result segment](spliced-executions.md)
 - [SW1: an append dropped or replaced another granule of the same time](sw1-simultaneous-granules.md)
 - [SW2: grids were taken for swaths](sw2-grid-as-swath.md)
-- [Two executions of a filter in one result segment](spliced-executions.md)
-- [zarr-python 2 read another version's chunks](short-blosc-chunk.md)
-- [A Python filter turned missing cells into -9.2e18](integer-of-nan.md)
-- [A series with a time zone was shifted by one period](series-time-zone.md)
-- [New built-in filters replaced registered ones](hidden-registered-filters.md)
-- [xarray read a missing `time_of_max` as 1970](missing-time-as-epoch.md)
 - [TA1: `convert_units` skipped variables that are no outputs (with TA2)](ta1-unconverted-operands.md)
 - [TA10: a second regrid depended on the longitude convention](ta10-regrid-after-crop.md)
 - [TA11: a trend was converted with the tropical year](ta11-year-of-trend.md)
