@@ -177,6 +177,7 @@ and eight other bugs, which are fixed. One test is weaker than before: the bound
 | Detached jobs and saved datasets | 352 equal results and 248 refreshes | **`--save-as --replace` could replace ingested data and reset its access list;** an endless wait; a job that failed by a race |
 | Replica counts | 3,006 right answers; no rack, partition or etcd fault | An ingest of three replicas could commit two; maintenance could hide a second failure |
 | All features, with the cache on, last at 17dae34d | 12,973 reads and 1,013 ingests during 114 single faults; no power loss and no TLS | A job was shown as completed up to a second before every gateway served its version |
+| The same at 6df5723c | About 3,100 requests during 23 faults | None |
 | Studies | None | Missing times read as 1970; built-in names hid registered filters; `round()` of a missing cell in Python; series with a time zone; the outer cells of a regridded input; long steps beside a climatology |
 | Swaths and grids | None | **`--update` and `--skip-existing` could discard another granule;** some grids were taken for swaths |
 | Zarr, tiles, search, GeoTIFF | About 120 reads beside changes and faults | zarr-python 2 accepted a chunk of another version |

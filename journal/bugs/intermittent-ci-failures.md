@@ -61,3 +61,9 @@ An independent reviewer (a model) paused random nodes for 1 to 3 s under the new
 
 A second reviewer (a model) found the first versions of three of these changes weaker than the tests that they replaced: the set-up tried again
 whatever the reason, leaked shards went unnoticed, and a job that one complete list omitted could appear in the next. The table has their corrections.
+
+## Stalled clients that were not stalled
+
+`test_large_plan_is_queued` failed once, because its response ended within 15 frames. Its 14 stalled queries were small, and a gateway now moves
+such results to its spool and ends their jobs. In 18 probes without a fault, five or six of them had completed after 3 s, so the test raced with the emptying of the plan pool.
+The failure itself was not reproduced. With 96 days instead of 8 the queries are large, and none had ended after 8 s in eight probes. The test now also asserts that.

@@ -264,7 +264,8 @@ def test_large_plan_is_queued():
     box = {"lat": [0, 1], "time": ["2020-01-01", "2020-01-01"]}
     query = make_regrid_query(box, 0.005, {"name": "reduce_space"})
     with start_small_cluster(3, 1, memory="256MiB") as cluster, contextlib.ExitStack() as stalled:
-        generate_dataset(cluster, "sst", 8, 1)
+        # The stalled queries must be large: a small one ends once its result is in the spool.
+        generate_dataset(cluster, "sst", 96, 1)
         gateway = list_gateway_clients(cluster)[0]
         for lat in range(14):
             stalled_query = make_regrid_query({"lat": [lat, lat + 2]}, 0.01)
@@ -273,6 +274,8 @@ def test_large_plan_is_queued():
         with start_request(gateway, "POST", "/v1/query", query) as connection:
             stream = ResultStream(connection.getresponse())
             assert [stream.read_frame()[0] for _ in range(15)] == ["progress"] * 15
+            states = [job["state"] for job in cluster.run_json("job", "list")["jobs"]]
+            assert states.count("planning") == 1 and "completed" not in states
             stalled.close()
 
             assert stream.read_statistics()["result_bytes"] > 0
