@@ -6,7 +6,8 @@ monthly and whole-period means at 0.5 degrees. `batch` is 40 uneven main jobs of
 
 By default, the loads run scaled down on this machine, each from a cold page cache. With --deployed,
 they run on dataset `sst` from `nearcut generate`, in the cluster that NEARCUT_CONFIG names. Whoever
-operates its hosts then limits the disks, drops the page cache and injects faults.
+operates its hosts then limits the disks, drops the page cache and injects faults, for which
+--start-time fixes the start of the first load.
 
 With --native-client, the command line's client streams the loads of one query. It samples no cells,
 so compare its checksum with that of a run without the option.
@@ -215,6 +216,10 @@ class LoadRunner:
         if disk_rate := self._arguments.disk_mib_per_second * 2**20:
             disk_count = len(self._cluster.get_nodes("storage"))
             figures["disk_limit_seconds"] = needed_bytes / (disk_count * disk_rate)
+        figures["selected_bytes_and_seconds"] = sorted(
+            (answer.statistics.get("selected_bytes", 0), round(answer.seconds, 1))
+            for answer in answers
+        )
         slowest = max(answers, key=lambda answer: answer.seconds)
         job_id = slowest.statistics.get("job_id")
         if job_id and self._arguments.profile:
@@ -232,6 +237,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--loads", nargs="+", default=DEFAULT_LOADS)
     parser.add_argument("--deployed", action="store_true")
+    parser.add_argument("--start-time", type=float, default=0, help="in seconds since 1970")
     parser.add_argument("--cache", action="store_true", help="reuse work; repeat a load to see it")
     parser.add_argument("--native-client", type=Path, help="the built target `stream_benchmark`")
     parser.add_argument("--days", type=int, default=512, help="of the local dataset")
@@ -286,6 +292,7 @@ def main() -> None:
         runner = LoadRunner(
             cluster, stack.enter_context(start_client_processes()), arguments, arguments.users
         )
+        time.sleep(max(arguments.start_time - START_DELAY_SECONDS - time.time(), 0))
         for name in arguments.loads:
             if not arguments.deployed:
                 evict_page_cache(list_shard_files(cluster))

@@ -1,4 +1,7 @@
-"""The brief's query with --save-as, against its scan alone: the same means at 0.5 degrees.
+"""The brief's query with --save-as, against two scans that return little.
+
+`scan` computes the same means at 0.5 degrees. `reduced_scan` is the query itself, followed by each
+month's extremes and count of valid cells.
 
 Each month's extremes and count of valid cells, and all values of one box, are compared with
 attached queries. With --deployed, it runs on dataset `sst` from `nearcut generate`, in the cluster
@@ -74,9 +77,11 @@ def main() -> None:
             for _ in client.query(workload.make_single_query("monthly")).stream():
                 pass
 
-        scan_seconds, save_seconds = [], []
+        reduced_query = client.query(query | {"filters": [*query["filters"], EXTREMES]})
+        scan_seconds, reduced_scan_seconds, save_seconds = [], [], []
         for _ in range(arguments.repeats):
             scan_seconds.append(measure_seconds(scan_input))
+            reduced_scan_seconds.append(measure_seconds(reduced_query.to_xarray))
             save_seconds.append(measure_seconds(lambda: cluster.run(*command)))
             log_progress(f"scan: {scan_seconds[-1]:.2f} s, save: {save_seconds[-1]:.2f} s")
         verify_dataset(client, query)
@@ -86,6 +91,7 @@ def main() -> None:
         {
             "save_to_scan_ratio": statistics.median(save_seconds) / statistics.median(scan_seconds),
             "scan_seconds": scan_seconds,
+            "reduced_scan_seconds": reduced_scan_seconds,
             "save_seconds": save_seconds,
             "result_bytes": description["uncompressed_bytes"],
             "segment_shape": description["segment_shape"],
