@@ -15,6 +15,8 @@ from typing import Any, TypeVar
 import psutil
 import xarray as xr
 
+from harness.node_exits import describe_exit
+
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 SAMPLES_DIRECTORY = REPOSITORY_DIRECTORY.parent / "shared" / "samples"
 NEARCUT_BINARY = Path(
@@ -27,6 +29,10 @@ os.environ.setdefault("NEARCUT_DEFAULT_CACHE", "false")
 
 JsonObject = dict[str, Any]
 T = TypeVar("T")
+
+running_clusters: set["Cluster"] = set()
+# tests/conftest.py adds these to the message of a failure, and clears them for each test.
+exit_reports: list[str] = []
 
 
 def wait_until(condition: Callable[[], T], description: str, timeout_seconds: float = 120) -> T:
@@ -80,13 +86,29 @@ class Cluster:
         self.command_prefix: list[str] = []
         self.binary = NEARCUT_BINARY
         self._up_arguments = up_arguments
+        self._explained_pids: set[int] = set()
 
     def start(self) -> None:
         """Starts every process that is not running."""
+        self.record_exits()
+        running_clusters.add(self)
         self.run("cluster", "up", "--dir", self.directory, *self._up_arguments)
 
     def stop(self) -> None:
+        self.record_exits()
+        running_clusters.discard(self)
         self.run("cluster", "down", "--dir", self.directory, check=self.config_path.exists())
+
+    def record_exits(self) -> None:
+        """Adds each node that has newly exited, other than by kill_node(), to `exit_reports`."""
+        if self not in running_clusters:
+            return
+        # Tests delete and damage these files.
+        with contextlib.suppress(OSError, ValueError, KeyError):
+            for node in self.get_nodes():
+                if node["pid"] not in self._explained_pids and has_exited(node["pid"]):
+                    self._explained_pids.add(node["pid"])
+                    exit_reports.append(describe_exit(node["id"], Path(node["log_path"])))
 
     def read_config(self) -> JsonObject:
         return json.loads(self.config_path.read_text())
@@ -142,6 +164,7 @@ class Cluster:
 
     def kill_node(self, node: JsonObject) -> None:
         os.kill(node["pid"], signal.SIGKILL)
+        self._explained_pids.add(node["pid"])
         wait_until(lambda: has_exited(node["pid"]), f"node {node['id']} has exited")
 
     @contextlib.contextmanager

@@ -4,12 +4,13 @@ import uuid
 import pytest
 
 import nearcut
-from harness.cluster import SAMPLES_DIRECTORY, start_cluster
+from harness.cluster import SAMPLES_DIRECTORY, exit_reports, running_clusters, start_cluster
 from harness.testing.manual import Examples
 from harness.testing.small_clusters import start_small_cluster
 
 # These have the longest files. Starting them first shortens the tail of a parallel run.
 SLOW_DIRECTORIES = {"catalog", "faults", "scheduling", "storage"}
+MAX_EXIT_REPORT_COUNT = 3
 
 
 def pytest_collection_modifyitems(items):
@@ -24,6 +25,18 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.xfail(run=False, reason=reason), append=False)  # noqa: TID251
         else:
             item.add_marker(pytest.mark.skip(reason="the control of a test that is not run"))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_makereport(call):
+    """Adds the logs of exited nodes to the exception, whose message the final summary repeats."""
+    if call.excinfo is not None:
+        for running_cluster in list(running_clusters):
+            running_cluster.record_exits()
+        for report in exit_reports[:MAX_EXIT_REPORT_COUNT]:
+            call.excinfo.value.add_note(report)
+    if call.when == "teardown":
+        exit_reports.clear()
 
 
 @pytest.fixture

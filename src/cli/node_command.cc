@@ -1,3 +1,4 @@
+#include "base/fatal_signals.h"
 #include "base/log.h"
 #include "cli/commands.h"
 #include "node/node.h"
@@ -14,6 +15,7 @@ Command make_node_command() {
                           .value_name = "FILE",
                           .is_required = true}},
           .run = [](const Arguments& arguments) {
+            install_fatal_signal_handler();
             return load_node_config(arguments.get_text("--config"))
                 .and_then([](const NodeConfig& config) {
                   if (const Status status = lock_program_pages(config.memory_bytes); !status) {
