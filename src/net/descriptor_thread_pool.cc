@@ -63,6 +63,9 @@ Status DescriptorThreadPool::watch_descriptor(int descriptor, int poll_events, v
                                               bool is_new) {
   epoll_event event{.events = static_cast<unsigned>(poll_events) | EPOLLONESHOT,
                     .data = {.ptr = context}};
+  // run_calls() locks the mutex before the call, which orders this thread's accesses to `context`
+  // before those of the call. Neither C++ nor ThreadSanitizer knows that EPOLL_CTL_MOD does so.
+  const std::scoped_lock lock(mutex_);
   if (epoll_ctl(epoll_descriptor_, is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD, descriptor, &event) !=
       0) {
     return make_epoll_error();
