@@ -12,7 +12,9 @@
 namespace nearcut {
 namespace {
 
+using testing::Ge;
 using testing::HasSubstr;
+using testing::Le;
 
 constexpr std::string_view kValueMask = R"({"name": "mask", "keep": "not sst < 290"})";
 constexpr std::string_view kIntegral = R"({"name": "reduce_space", "statistics": ["sum"]})";
@@ -86,6 +88,21 @@ TEST(PlannerTest, CalendarDayAnomalyOfTwoYearsReadsEachChunkThreeTimes) {
 
     EXPECT_LT(compute_read_amplification(*plan), 3.1) << plan->query_text;
   }
+}
+
+TEST(PlannerTest, DividesTheOnlyTaskOfALongSeriesWithinItsChunks) {
+  const auto plan_regression = [](std::int64_t day_count) {
+    return plan_query(R"({"dataset": "sst", "variables": ["sst"], "filters": [
+                            {"name": "regression", "other": "index:sst_mean", "lags": [90]}],
+                          "inputs": {"index": {"dataset": "sst", "variables": ["sst"],
+                                               "filters": [{"name": "reduce_space"}]}}})",
+                      make_catalog(day_count, 1.5, BlockShape{1024, 120, 240}))
+        .value();
+  };
+  const auto long_plan = plan_regression(3653);
+
+  EXPECT_THAT(long_plan->result_tiling.get_tile_count(), testing::AllOf(Ge(3), Le(4)));
+  EXPECT_EQ(plan_regression(365)->result_tiling.get_tile_count(), 1);
 }
 
 TEST(PlannerTest, DropsTheMaskVariableAfterTheMaskAndPushesItsConstraintDown) {

@@ -53,6 +53,10 @@ constexpr std::int64_t kMinPeriodRunCount = 128;
 /// A query with fewer tasks has its longer tasks divided, if that adds little to its CPU time.
 constexpr double kTargetTaskCount = 32;
 constexpr double kTargetTaskNanoseconds = 25e6;
+/// With fewer tasks than this, a query leaves most cores idle, so its long tasks are divided at a
+/// higher cost (journal/measurements/analysis-studies.md).
+constexpr double kMinTaskCount = 3;
+constexpr double kMaxSerialTaskNanoseconds = 50e6;
 constexpr double kNanosecondsPerChunkByte = 0.2;
 /// The costs of a byte that is read from another node and of a byte of a partial, in chunk bytes.
 constexpr double kRemoteByteCost = 1.5;
@@ -389,6 +393,12 @@ BisectionEffect compare_duration(const WorkSize& before, const WorkSize& after) 
           cost_ratio * cost_ratio * cost_ratio};
 }
 
+/// Accepts up to 44% more CPU time.
+BisectionEffect compare_serial_duration(const WorkSize& before, const WorkSize& after) {
+  return {after.get_task_nanoseconds() / before.get_task_nanoseconds(),
+          std::sqrt(after.total_nanoseconds / before.total_nanoseconds)};
+}
+
 /// Bisects the largest tiles of the axis that lowers `size` most for the cost it adds. Returns
 /// false if no bisection lowers it at an acceptable cost.
 bool bisect_best_axis(const QueryPlan& plan, const std::vector<TiledAxis>& axes,
@@ -560,6 +570,18 @@ std::vector<TiledAxis> choose_task_windows(QueryPlan& plan, std::int64_t max_ste
   return axes;
 }
 
+/// Divides only the result's rows and columns, which changes the order of no sum.
+void divide_serial_tasks(QueryPlan& plan, std::vector<TiledAxis> axes, WorkSize& size) {
+  std::erase_if(axes, [&](const TiledAxis& axis) {
+    return axis.edges != &plan.result_tiling.lat_edges &&
+           axis.edges != &plan.result_tiling.lon_edges;
+  });
+  while (size.task_count < kMinTaskCount &&
+         size.get_task_nanoseconds() > kMaxSerialTaskNanoseconds &&
+         bisect_best_axis(plan, axes, compare_serial_duration, size)) {
+  }
+}
+
 Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index,
                                std::int64_t max_step_count) {
   set_merge_stage(plan, merge_stage_index);
@@ -576,12 +598,10 @@ Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge
       std::max(size.total_chunk_bytes, static_cast<double>(plan.chunk_bytes));
   // Other merges count as free, since only they bound the work that a failure loses.
   const double merge_cost = merges_several_periods(plan) ? size.get_merge_cost() : 0;
-  return {merge_stage_index,
-          plan.result_tiling,
-          plan.task_tiling,
-          plan.has_edge_partials,
-          size,
-          chunk_bytes + kRemoteByteCost * size.total_remote_bytes + merge_cost};
+  const double transfer_cost = chunk_bytes + kRemoteByteCost * size.total_remote_bytes + merge_cost;
+  divide_serial_tasks(plan, axes, size);
+  return {merge_stage_index, plan.result_tiling, plan.task_tiling, plan.has_edge_partials, size,
+          transfer_cost};
 }
 
 /// A filter whose state grows with its time steps, such as a calendar-day anomaly, can force tiles
