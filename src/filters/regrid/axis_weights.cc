@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
+#include "filters/common/axis_search.h"
 #include "filters/common/deterministic_math.h"
 #include "grid/axis_factory.h"
 
@@ -28,16 +28,9 @@ SourceAxis::Cell SourceAxis::get_cell(std::int64_t index) const {
 }
 
 std::int64_t SourceAxis::find_cell_above(double Cell::* member, double coordinate) const {
-  IndexRange candidates = indices_;
-  while (!candidates.empty()) {
-    const std::int64_t middle = std::midpoint(candidates.begin, candidates.end);
-    if (get_cell(middle).*member > coordinate) {
-      candidates.end = middle;
-    } else {
-      candidates.begin = middle + 1;
-    }
-  }
-  return candidates.begin;
+  return find_partition_index(axis_, indices_, coordinate, [&](std::int64_t index) {
+    return !(get_cell(index).*member > coordinate);
+  });
 }
 
 double SourceAxis::get_tolerance(std::int64_t index, double target_width) const {

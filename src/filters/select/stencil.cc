@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "filters/common/axis_mapping.h"
+#include "filters/common/axis_search.h"
 #include "filters/time/time_axis.h"
 #include "grid/axis_kind.h"
 #include "grid/coordinates.h"
@@ -77,7 +78,8 @@ AxisStencil find_nearest_step(const Axis& time, const Cadence& cadence, double t
   // A coordinate may lie outside its bounds, and bounds may overlap.
   const std::int64_t next_by_midpoint = count_steps_before(time, time_value);
   const std::int64_t next_by_coordinate =
-      std::ranges::upper_bound(time.values, time_value) - time.values.begin();
+      find_partition_index(time, {0, time.size()}, time_value,
+                           [&](std::int64_t step) { return !(time_value < time.values[step]); });
   std::array<std::int64_t, 4> candidates = {next_by_midpoint - 1, next_by_midpoint,
                                             next_by_coordinate - 1, next_by_coordinate};
   for (std::int64_t& candidate : candidates) {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
-#include <ranges>
 
+#include "filters/common/axis_search.h"
 #include "filters/time/periods.h"
 #include "grid/axis_kind.h"
 
@@ -66,11 +66,9 @@ Status check_time_axis(const Grid& grid, std::string_view user) {
 }
 
 std::int64_t count_steps_before(const Axis& time, double time_value) {
-  const auto steps = std::views::iota(std::int64_t{0}, time.size());
-  const auto is_before = [&](std::int64_t step) {
+  return find_partition_index(time, {0, time.size()}, time_value, [&](std::int64_t step) {
     return get_step_midpoint(time, step) < time_value;
-  };
-  return static_cast<std::int64_t>(std::ranges::partition_point(steps, is_before) - steps.begin());
+  });
 }
 
 Result<std::vector<double>> compute_step_durations(const FilterArguments& arguments) {
