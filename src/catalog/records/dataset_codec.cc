@@ -17,9 +17,9 @@ namespace stored = dataset_proto;
 using StoredAttributes = google::protobuf::RepeatedPtrField<stored::Attribute>;
 using StoredNumbers = google::protobuf::RepeatedField<double>;
 
-/// Version 2 adds the translation of extents, version 3 the meaning of variables and the
-/// provenance, and version 4 other grids than those of latitudes and longitudes.
-constexpr std::uint32_t kFormatVersion = 4;
+/// Version 2 adds the translation of extents. Version 3 adds the meaning of variables, the
+/// provenance, and other grids than those of latitudes and longitudes.
+constexpr std::uint32_t kFormatVersion = 3;
 constexpr std::uint32_t kFirstVersionWithMeaning = 3;
 constexpr std::uint32_t kCorrectionVersion = 1;
 /// Keeps time indices far from overflow.
