@@ -67,3 +67,4 @@ whatever the reason, leaked shards went unnoticed, and a job that one complete l
 `test_large_plan_is_queued` failed once, because its response ended within 15 frames. Its 14 stalled queries were small, and a gateway now moves
 such results to its spool and ends their jobs. In 18 probes without a fault, five or six of them had completed after 3 s, so the test raced with the emptying of the plan pool.
 The failure itself was not reproduced. With 96 days instead of 8 the queries are large, and none had ended after 8 s in eight probes. The test now also asserts that.
+A reviewer (a model) noted that a stalled client is disconnected after 60 s. The test now sets 600 s, and asserts that all 14 jobs are running or queued.

@@ -263,7 +263,11 @@ def test_large_plan_is_queued():
 
     box = {"lat": [0, 1], "time": ["2020-01-01", "2020-01-01"]}
     query = make_regrid_query(box, 0.005, {"name": "reduce_space"})
-    with start_small_cluster(3, 1, memory="256MiB") as cluster, contextlib.ExitStack() as stalled:
+    settings = {"client_stall_timeout_seconds": 600}
+    with (
+        start_small_cluster(3, 1, memory="256MiB", settings=settings) as cluster,
+        contextlib.ExitStack() as stalled,
+    ):
         # The stalled queries must be large: a small one ends once its result is in the spool.
         generate_dataset(cluster, "sst", 96, 1)
         gateway = list_gateway_clients(cluster)[0]
@@ -276,6 +280,7 @@ def test_large_plan_is_queued():
             assert [stream.read_frame()[0] for _ in range(15)] == ["progress"] * 15
             states = [job["state"] for job in cluster.run_json("job", "list")["jobs"]]
             assert states.count("planning") == 1 and "completed" not in states
+            assert states.count("running") + states.count("queued") == 14
             stalled.close()
 
             assert stream.read_statistics()["result_bytes"] > 0
