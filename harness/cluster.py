@@ -45,13 +45,45 @@ def wait_until(condition: Callable[[], T], description: str, timeout_seconds: fl
     return value
 
 
+class NodePid(int):
+    """A pid with the start time of its process.
+
+    The pids of a parallel test run wrap within seconds, after which that of an exited node may
+    name any other process or thread.
+    """
+
+    start_time: str | None
+
+
+def read_node_pid(node: JsonObject) -> NodePid:
+    pid = NodePid(node["pid"])
+    pid_path = Path(node["log_path"]).with_name("node.pid")
+    fields = pid_path.read_text().split() if pid_path.exists() else []
+    # `cluster up` rewrites the file only after the process has exited.
+    pid.start_time = fields[1] if fields[:1] == [str(pid)] else None
+    return pid
+
+
+def read_process_fields(pid: int) -> dict[int, str] | None:
+    """Returns the fields of /proc/PID/stat by their numbers in proc(5), if the process exists."""
+    try:
+        text = Path(f"/proc/{pid}/stat").read_text(errors="replace")
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    fields = dict(enumerate(text.rpartition(")")[2].split(), start=3))
+    return None if isinstance(pid, NodePid) and pid.start_time != fields[22] else fields
+
+
 def has_exited(pid: int) -> bool:
     """Returns whether every thread of the process has ended, which releases its files."""
-    try:
-        process = psutil.Process(pid)
-        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
-    except psutil.NoSuchProcess:
-        return True
+    fields = read_process_fields(pid)
+    return fields is None or (fields[3] == "Z" and fields[20] == "1")
+
+
+def send_signal(pid: int, signal_number: int) -> None:
+    if read_process_fields(pid) is None:
+        raise ProcessLookupError(f"process {pid} has exited")
+    os.kill(pid, signal_number)
 
 
 def has_stopped(pid: int) -> bool:
@@ -114,7 +146,11 @@ class Cluster:
         return json.loads(self.config_path.read_text())
 
     def get_nodes(self, *roles: str) -> list[JsonObject]:
-        return [node for node in self.read_config()["nodes"] if not roles or node["role"] in roles]
+        return [
+            node | {"pid": read_node_pid(node)} if "pid" in node else node
+            for node in self.read_config()["nodes"]
+            if not roles or node["role"] in roles
+        ]
 
     def spawn(self, *arguments: object) -> subprocess.Popen[str]:
         """Starts `nearcut` with `arguments`, capturing its output."""
@@ -163,19 +199,19 @@ class Cluster:
         wait_until(is_healthy, "all nodes are ready")
 
     def kill_node(self, node: JsonObject) -> None:
-        os.kill(node["pid"], signal.SIGKILL)
+        send_signal(node["pid"], signal.SIGKILL)
         self._explained_pids.add(node["pid"])
         wait_until(lambda: has_exited(node["pid"]), f"node {node['id']} has exited")
 
     @contextlib.contextmanager
     def pause_node(self, node: JsonObject) -> Iterator[None]:
-        os.kill(node["pid"], signal.SIGSTOP)
+        send_signal(node["pid"], signal.SIGSTOP)
         try:
             # Until one thread has been scheduled to take the signal, the others keep serving.
             wait_until(lambda: has_stopped(node["pid"]), f"process {node['pid']} has stopped")
             yield
         finally:
-            os.kill(node["pid"], signal.SIGCONT)
+            send_signal(node["pid"], signal.SIGCONT)
 
     def get_cpu_seconds(self) -> float:
         """Returns the CPU time that all processes, etcd included, have used so far."""

@@ -169,6 +169,7 @@
 - [R9: a lost node's groups went to a full node and were never restored](r9-repair-to-full-node.md)
 - [RE1: a partitioned job listed the unreadable segments of one partition](re1-unreadable-segments-of-one-partition.md)
 - [RE2: a partition kept retrying a failed gateway while the others were full](re2-retries-of-failed-gateway.md)
+- [The test harness killed the nodes of other tests](reused-pid-killed.md)
 - [Format 3: rewrites filled disks, and small nodes refused corrections](rewrite-space-and-memory.md)
 - [S1: a units text aborted every gateway](s1-nested-reference-time.md)
 - [S10: a query revealed the versions of a restricted dataset](s10-restricted-versions.md)

@@ -69,6 +69,6 @@ These were found by reading, and fixed. None was seen to fail.
 The new tests of faults, reuse, named inputs, swath results, tiles, Zarr, search, Python filters and memory passed once while each node
 was stopped for 60 to 200 ms with a probability of 0.3 per second. Most of them also passed with stops of 0.4 to 1.5 s.
 
-**One failure is unexplained.** With those longer stops, the fixture `Sources`, which injects no fault, failed because two storage nodes refused
+**One failure was not explained at the time.** With those longer stops, the fixture `Sources`, which injects no fault, failed because two storage nodes refused
 connections until the query gave up. The kernel logged no crash, and the harness had deleted the nodes' logs. In 48 further runs of that
-fixture with twice as many stops, it did not recur. So `test_reuse.py` ran only with the short stops. Next: keep the logs of a cluster whose test fails.
+fixture with twice as many stops, it did not recur. So `test_reuse.py` ran only with the short stops. Its probable cause is [a signal to a reused pid](../bugs/reused-pid-killed.md).

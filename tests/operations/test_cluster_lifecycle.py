@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import has_exited, start_cluster, wait_until
+from harness.testing.small_clusters import start_small_cluster
 
 
 @pytest.fixture
@@ -49,15 +50,45 @@ def test_up_restarts_only_dead_processes_and_down_stops_all(own_cluster):
     assert all(map(has_exited, pids.values()))
 
 
-def test_down_does_not_signal_a_recycled_pid(own_cluster):
-    node = own_cluster.get_nodes("storage")[0]
-    own_cluster.kill_node(node)
+@contextlib.contextmanager
+def recycle_pid(cluster):
+    """Kills storage-0, and records the pid of a later process as its pid. That must survive."""
+    node = cluster.get_nodes("storage")[0]
+    cluster.kill_node(node)
     pid_path = Path(node["log_path"]).with_name("node.pid")
+    config = cluster.read_config()
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as unrelated_process:
         _, start_time = pid_path.read_text().split(" ", 1)
         pid_path.write_text(f"{unrelated_process.pid} {start_time}")
-        own_cluster.stop()
+        config["nodes"][config["nodes"].index(node)]["pid"] = unrelated_process.pid
+        cluster.config_path.write_text(json.dumps(config))
+        yield
     assert unrelated_process.returncode == 0
+
+
+def test_down_does_not_signal_a_recycled_pid(own_cluster):
+    with recycle_pid(own_cluster):
+        own_cluster.stop()
+
+
+def test_harness_does_not_signal_a_recycled_pid():
+    with contextlib.ExitStack() as recycling, start_small_cluster(2, 1) as cluster:
+        recycling.enter_context(recycle_pid(cluster))
+        node = cluster.get_nodes("storage")[0]
+
+        assert node["id"] not in cluster.get_peak_memory()
+        with pytest.raises(ProcessLookupError):
+            cluster.kill_node(node)
+
+
+def test_log_of_an_aborted_node_has_the_signal_and_a_stack_trace(own_cluster):
+    node = own_cluster.get_nodes("storage")[0]
+
+    os.kill(node["pid"], signal.SIGABRT)
+
+    wait_until(lambda: has_exited(node["pid"]), "the node has exited")
+    log = Path(node["log_path"]).read_text()
+    assert "fatal SIGABRT in thread" in log and "(+0x" in log
 
 
 @pytest.mark.parametrize(
