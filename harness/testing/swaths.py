@@ -1,6 +1,7 @@
 """Small granules, and the comparison of a swath with its files."""
 
 import numpy as np
+import xarray as xr
 
 from harness.swaths import Instrument, bin_pixels, make_granule, read_pixels, write_granule
 
@@ -15,12 +16,32 @@ def make_numbered_granule(number, seed=0, shift_seconds=0):
     return make_granule(COARSE_SCANNER, FIRST_SECOND + 1500 * number + shift_seconds, seed)
 
 
+def make_track(degrees_per_sample, lon=20.5):
+    """Returns 300 samples, one per second, of a platform that moves north."""
+    seconds = np.arange(300.0)
+    return xr.Dataset(
+        {
+            "lat": ("sample", 10.5 + degrees_per_sample * seconds, {"units": "degrees_north"}),
+            "lon": ("sample", np.full(300, lon), {"units": "degrees_east"}),
+            "time": ("sample", seconds, {"units": "seconds since 2020-01-01"}),
+            "sst": ("sample", 260 + lon + np.sqrt(seconds)),
+        }
+    )
+
+
 def write_granules(directory, numbers, seed=0, shift_seconds=0):
     return [
         write_granule(
             make_numbered_granule(number, seed, shift_seconds), directory / f"{number}_v{seed}.nc"
         )
         for number in numbers
+    ]
+
+
+def write_granule_files(granules, directory):
+    directory.mkdir(exist_ok=True)
+    return [
+        write_granule(granule, directory / f"{index}.nc") for index, granule in enumerate(granules)
     ]
 
 

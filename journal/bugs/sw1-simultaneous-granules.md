@@ -19,7 +19,7 @@ smaller one's sample are different. Neither option gives up a granule unless the
 | Cells without times | Rejected. Whole orbits of two satellites overlap near the poles, and partly elsewhere. |
 
 **Cost and limits.** The sample takes up to 384 bytes per page, and a hash per pixel at ingest, whose time was not measured. If one file has over about ten times the cells of a simultaneous one,
-the samples may decide nothing, and the command is refused. A reprocessed granule whose platform or instrument was renamed, or whose positions moved by most of its width, is stored beside
-the old one. Simultaneous granules that begin in the same second are added in the order of their ingests, which can change the last bit of a mean.
+the samples may decide nothing, and the command is refused. A reprocessed granule whose positions moved by most of its width is stored beside
+the old one. So was one with a renamed platform, until [SW3](sw3-repeated-pixels.md). Simultaneous granules that begin in the same second are added in the order of their ingests, which can change the last bit of a mean.
 
 **Test.** `tests/swath/test_granule_identity.py`

@@ -14,11 +14,12 @@ granules that miss the box, and with memory that their density cannot change. Gr
 | A day is a time step, and an append merges into it | Not built. Each of 288 granules would rewrite the day, and the order of pixels would need a sort by origin. |
 | No index: tasks skip chunks by their statistics | Not built. Admission and tiling could not know a query's size, and a small box would open every header of its tile. |
 
-The index is the list of footprints of each page, about 1.5 kB in the dataset's metadata. It makes `selected_bytes`, the tasks and their memory exact before any read.
+The index is the list of footprints of each page, about 2 kB in the dataset's metadata. It makes `selected_bytes`, the tasks and their memory exact before any read.
 A late granule is an inserted step and a reprocessed one a replaced step, so [corrections](corrections.md) and the step ids of a [refresh](saved-datasets.md) apply unchanged.
 The time of a step follows from its granule alone, which fixes the order of the sums whatever the order of the ingests.
 
 Granules are identified by platform, instrument, time and [a sample of their cells](../bugs/sw1-simultaneous-granules.md), not by name: reprocessing changes the name, and may move the first scan line.
+Scan lines that adjacent granules repeat are [stored once](../bugs/sw3-repeated-pixels.md).
 
 ## Edges
 

@@ -34,6 +34,18 @@ Result<IngestMode> parse_mode(const Arguments& arguments) {
   return arguments.has_value("--replace") ? IngestMode::replace : IngestMode::create;
 }
 
+Result<CoincidenceRule> parse_coincidence_rule(const Arguments& arguments) {
+  const std::optional<std::string> text = arguments.find_text("--coincident-pixels");
+  if (!text) {
+    return CoincidenceRule::refuse;
+  }
+  if (text != "repeated" && text != "distinct") {
+    return make_error(ErrorCode::invalid_argument,
+                      "--coincident-pixels is '{}', expected repeated or distinct", *text);
+  }
+  return text == "repeated" ? CoincidenceRule::repeated : CoincidenceRule::distinct;
+}
+
 Result<SeriesOptions> parse_series_options(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(SeriesOptions options, parse_source_options(arguments));
   for (const std::string& text : arguments.get_texts("--variables")) {
@@ -62,6 +74,7 @@ Result<IngestOptions> parse_options(const Arguments& arguments) {
                         .path_arguments = arguments.get_texts("PATH")};
   NEARCUT_ASSIGN_OR_RETURN(options.mode, parse_mode(arguments));
   NEARCUT_ASSIGN_OR_RETURN(options.series_options, parse_series_options(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(options.coincidence_rule, parse_coincidence_rule(arguments));
   NEARCUT_ASSIGN_OR_RETURN(options.segment_shape, parse_segment_shape(arguments));
   options.quality_variable = arguments.find_text("--quality-variable");
   NEARCUT_ASSIGN_OR_RETURN(options.replica_count, parse_replicas_option(arguments));
@@ -107,6 +120,9 @@ std::string format_summary(const IngestOptions& options, const IngestSummary& su
     text +=
         fmt::format("; stored {} pixels, and dropped {} without a position and {} without a time",
                     pixels->stored, pixels->without_position, pixels->without_time);
+    if (pixels->repeated > 0) {
+      text += fmt::format("; skipped {} pixels that adjacent granules repeat", pixels->repeated);
+    }
   }
   text += fmt::format("; uploaded {} segments ({} uncompressed)", summary.uploaded_segment_count,
                       format_byte_size(summary.uploaded_bytes));
@@ -205,6 +221,10 @@ Command make_ingest_command() {
             .help =
                 "Discard the whole dataset, even if the files hold less data or other quantities",
             .type = ValueType::flag},
+           {.name = "--coincident-pixels",
+            .help = "Whether the pixels of granules that coincide, as under two names of a "
+                    "platform, are the same observations; the default is to ask",
+            .value_name = "repeated|distinct"},
            make_yes_flag(),
            {.name = "--inspect",
             .help = "Print the source profile and its open questions as TOML, and load nothing",

@@ -32,7 +32,6 @@ Result<std::unique_ptr<TiffFile>> TiffFile::create(const std::filesystem::path& 
   static const std::array kTags = {describe_tag(kPixelScaleTag, TIFF_DOUBLE, "ModelPixelScale"),
                                    describe_tag(kTiePointTag, TIFF_DOUBLE, "ModelTiepoint"),
                                    describe_tag(kGeoKeyDirectoryTag, TIFF_SHORT, "GeoKeyDirectory"),
-                                   describe_tag(kGeoTextTag, TIFF_ASCII, "GeoAsciiParams"),
                                    describe_tag(kGdalMetadataTag, TIFF_ASCII, "GDALMetadata"),
                                    describe_tag(kGdalNoDataTag, TIFF_ASCII, "GDALNoDataValue")};
   NEARCUT_CALL_LIBRARY(library, TIFFMergeFieldInfo, tiff->file_, kTags.data(), kTags.size());

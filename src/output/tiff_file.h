@@ -15,7 +15,6 @@ namespace nearcut {
 inline constexpr std::uint32_t kPixelScaleTag = 33550;
 inline constexpr std::uint32_t kTiePointTag = 33922;
 inline constexpr std::uint32_t kGeoKeyDirectoryTag = 34735;
-inline constexpr std::uint32_t kGeoTextTag = 34737;
 inline constexpr std::uint32_t kGdalMetadataTag = 42112;
 inline constexpr std::uint32_t kGdalNoDataTag = 42113;
 

@@ -24,6 +24,16 @@ def test_grid_with_a_date_per_cell_is_no_swath(
     assert not cluster.run_json("dataset", "show", dataset_name).get("swath")
 
 
+@pytest.mark.parametrize("level", ["L3C", "NOAA Level 3", "4"])
+def test_gridded_product_with_time_offsets_is_no_swath(cluster, dataset_name, tmp_path, level):
+    grid = GRID_FACTORIES["tripolar"]()
+    source = grid.make_source(range(1)).assign_attrs(processing_level=level)
+    offsets = np.full(source.v.shape, 100.0)
+    source["sst_dtime"] = (source.v.dims, offsets, {"units": "seconds"} | grid.attributes)
+    cluster.run("ingest", dataset_name, write_netcdf(source, tmp_path / "grid.nc"))
+    assert not cluster.run_json("dataset", "show", dataset_name).get("swath")
+
+
 @pytest.mark.parametrize("change", ["unused_subdomain", "staggered"])
 def test_model_files_with_other_positions_are_no_swath(cluster, dataset_name, tmp_path, change):
     grid = GRID_FACTORIES["tripolar"]()

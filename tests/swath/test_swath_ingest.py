@@ -12,6 +12,7 @@ from harness.testing.swaths import (
     assert_swath_equals,
     make_binning_query,
     make_numbered_granule,
+    write_granule_files,
     write_granules,
 )
 
@@ -59,7 +60,10 @@ def test_update_replaces_a_reprocessed_granule(
     report = cluster.run("ingest", dataset_name, reprocessed, "--update").stderr
     assert "replaced 1 granules" in report
     others = [path for path in paths if path.name != "1_v0.nc"]
-    assert_swath_equals(cluster, dataset_name, [*others, reprocessed])
+    # A shift of one scan moves four lines into an adjacent granule, which keeps them.
+    lines = {-20: slice(4, None), 0: slice(None), 20: slice(-4)}[shift_seconds if others else 0]
+    own = make_numbered_granule(1, seed=1, shift_seconds=shift_seconds).isel(nj=lines)
+    assert_swath_equals(cluster, dataset_name, [*others, write_granule(own, tmp_path / "own.nc")])
     assert_swath_equals(cluster, dataset_name, paths, version=1)
 
 
@@ -71,7 +75,8 @@ def test_short_granule_does_not_replace_a_long_one(cluster, dataset_name, tmp_pa
 
 def test_simultaneous_granules_of_two_platforms_both_count(cluster, dataset_name, tmp_path):
     [first] = write_granules(tmp_path, [0])
-    other = make_numbered_granule(0, seed=1).assign_attrs(platform="Other")
+    other = make_numbered_granule(1).assign_attrs(platform="Other")
+    other["time"] = make_numbered_granule(0).time
     second = write_granule(other, tmp_path / "other.nc")
     cluster.run("ingest", dataset_name, first)
     cluster.run("ingest", dataset_name, second, "--append")
@@ -104,6 +109,32 @@ def test_report_counts_pixels_without_a_position_or_a_time(cluster, dataset_name
     assert f"and {3 * 270 - 7} without a time" in report
     assert "1 granules, such as" in report
     assert_swath_equals(cluster, dataset_name, paths)
+
+
+@pytest.mark.parametrize("option", [None, "--fill-value"], ids=["valid_range", "fill_value"])
+def test_pixels_with_an_invalid_time_are_dropped(cluster, dataset_name, tmp_path, option):
+    granule, expected = make_numbered_granule(2), make_numbered_granule(2)
+    granule.sst_dtime[0, 180:] = -9999
+    expected.sst_dtime[0, 180:] = -32768
+    if option is None:
+        granule.sst_dtime.attrs["valid_range"] = np.array([0, 10000], "i2")
+    path, expected_path = write_granule_files([granule, expected], tmp_path)
+    options = [option, "sst_dtime=-9999"] if option else []
+    report = cluster.run("ingest", dataset_name, path, *options).stderr
+    assert f"and {120 * 270} without a time" in report
+    assert_swath_equals(cluster, dataset_name, [expected_path])
+
+
+def test_valid_range_that_removes_varied_times_is_questioned(cluster, dataset_name, tmp_path):
+    granule = make_numbered_granule(0)
+    granule.sst_dtime.attrs["valid_max"] = np.int16(999)
+    path, head = write_granule_files([granule, granule.isel(nj=slice(200))], tmp_path)
+    cluster.run("ingest", dataset_name, head)
+    assert_ingest_refused(cluster, dataset_name, [path], "--valid-range sst_dtime=ignore")
+    cluster.run("ingest", dataset_name, path, "--update", "--valid-range", "sst_dtime=stored")
+    assert_swath_equals(cluster, dataset_name, [head])
+    cluster.run("ingest", dataset_name, path, "--update", "--valid-range", "sst_dtime=ignore")
+    assert_swath_equals(cluster, dataset_name, [path])
 
 
 def test_positions_that_change_between_files_mean_a_swath(cluster, dataset_name, tmp_path):

@@ -12,6 +12,25 @@ Interval decode_interval(const dataset_proto::Interval& input) {
   return {input.min(), input.max()};
 }
 
+void encode_lines(const std::array<ScanLine, 2>& lines,
+                  google::protobuf::RepeatedField<double>& output) {
+  for (const ScanLine& line : lines) {
+    for (const LocatedPixel& pixel : line) {
+      for (const double number : {pixel.lat, pixel.lon, pixel.time}) {
+        output.Add(number);
+      }
+    }
+  }
+}
+
+std::array<ScanLine, 2> decode_lines(const google::protobuf::RepeatedField<double>& input) {
+  std::array<ScanLine, 2> lines{};
+  for (int index = 0; index < std::min(6, input.size() / 3); ++index) {
+    lines[index / 3][index % 3] = {input[3 * index], input[3 * index + 1], input[3 * index + 2]};
+  }
+  return lines;
+}
+
 }  // namespace
 
 void encode_granule_page(const GranulePage& page, dataset_proto::GranulePage& output) {
@@ -23,9 +42,15 @@ void encode_granule_page(const GranulePage& page, dataset_proto::GranulePage& ou
   output.set_granule_column_count(page.granule.column_count);
   output.set_instrument(page.granule.instrument);
   for (const ObservedCell& cell : page.granule.sample) {
-    output.add_granule_sample(static_cast<std::int32_t>(cell.hash));
-    output.add_granule_sample(cell.first_minute);
-    output.add_granule_sample(cell.last_minute);
+    for (const auto number : {cell.hash, cell.first_second, cell.last_second, cell.pixel_count}) {
+      output.add_granule_sample(number);
+    }
+  }
+  output.set_granule_line_begin(page.granule.stored_lines.begin);
+  output.set_granule_line_end(page.granule.stored_lines.end);
+  encode_lines(page.granule.edge_lines, *output.mutable_granule_edge_lines());
+  if (page.granule.stored_lines != kAllScanLines) {
+    encode_lines(page.granule.adjacent_lines, *output.mutable_granule_adjacent_lines());
   }
   output.set_first_row(page.first_row);
   output.set_first_column(page.first_column);
@@ -52,10 +77,13 @@ GranulePage decode_granule_page(const dataset_proto::GranulePage& input) {
                    .time = decode_interval(input.time()),
                    .lon = decode_interval(input.lon())};
   const auto& sample = input.granule_sample();
-  for (int index = 0; index + 2 < sample.size(); index += 3) {
+  for (int index = 0; index + 3 < sample.size(); index += 4) {
     page.granule.sample.push_back(
-        {static_cast<std::uint32_t>(sample[index]), sample[index + 1], sample[index + 2]});
+        {sample[index], sample[index + 1], sample[index + 2], sample[index + 3]});
   }
+  page.granule.stored_lines = {input.granule_line_begin(), input.granule_line_end()};
+  page.granule.edge_lines = decode_lines(input.granule_edge_lines());
+  page.granule.adjacent_lines = decode_lines(input.granule_adjacent_lines());
   page.footprints.reserve(input.footprints_size());
   for (const dataset_proto::Footprint& footprint : input.footprints()) {
     page.footprints.push_back({{footprint.row_begin(), footprint.row_end()},

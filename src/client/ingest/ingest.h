@@ -10,6 +10,7 @@
 
 #include "client/connection.h"
 #include "sources/series/source_series.h"
+#include "sources/swath/coincidence_rule.h"
 
 namespace nearcut {
 
@@ -36,6 +37,7 @@ struct IngestOptions {
   std::vector<std::string> path_arguments;
   IngestMode mode = IngestMode::create;
   SeriesOptions series_options;
+  CoincidenceRule coincidence_rule = CoincidenceRule::refuse;
   std::optional<BlockShape> segment_shape;
   /// The argument of choose_quality_variable().
   std::optional<std::string> quality_variable;
@@ -61,6 +63,8 @@ struct PixelCounts {
   /// The cells of the granules that are not stored.
   std::int64_t without_position = 0;
   std::int64_t without_time = 0;
+  /// The pixels of scan lines that an adjacent granule stores.
+  std::int64_t repeated = 0;
 };
 
 /// For a swath, the counts of steps are those of granules, and new ones include replacements.

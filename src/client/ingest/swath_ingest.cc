@@ -83,9 +83,14 @@ class SwathIngest {
                                       PageReader::get_memory_bytes(series_.dataset));
     resources_.reader_count = std::min<std::size_t>(
         resources_.reader_count, options_.max_reader_count.value_or(resources_.reader_count));
-    NEARCUT_ASSIGN_OR_RETURN(const std::vector<GranuleSummary> summaries, summarize_granules());
-    NEARCUT_ASSIGN_OR_RETURN(
-        change_, plan_granule_change(series_, summaries, stored, get_conflict_rule(options_.mode)));
+    NEARCUT_ASSIGN_OR_RETURN(std::vector<GranuleSummary> summaries, summarize_granules());
+    const GranuleChangeOptions change_options{
+        get_conflict_rule(options_.mode), options_.coincidence_rule,
+        [this](std::size_t count, const auto& run_iteration) {
+          return run_parallel_loop(count, resources_.reader_count, run_iteration);
+        }};
+    NEARCUT_ASSIGN_OR_RETURN(change_,
+                             plan_granule_change(series_, summaries, stored, change_options));
     if (!existing) {
       change_.dataset.layout.run_length = choose_swath_run_length(change_.dataset);
     }
@@ -128,7 +133,7 @@ class SwathIngest {
     summary_.replaced_step_count = change_.replaced_granule_count;
     summary_.existing_step_count = change_.skipped_granule_count;
     summary_.pixels = {count_swath_pixels(change_.dataset), change_.dropped.without_position,
-                       change_.dropped.without_time};
+                       change_.dropped.without_time, change_.repeated_pixel_count};
   }
 
   Result<IngestSummary> finish_empty_change(bool& may_restart) {

@@ -148,11 +148,12 @@ class SwathUpload {
     const auto add_path = std::bind_front(add_source_path, std::cref(file));
     NEARCUT_ASSIGN_OR_RETURN(const Granule granule, open_granule(input_.series, source_index));
     PageReader reader(dataset_);
-    DroppedCells dropped;
-    NEARCUT_ASSIGN_OR_RETURN(
-        const GranulePage page,
-        reader.open_page(granule, {expected.first_row, expected.first_column}, dropped)
-            .map_error(add_path));
+    PixelObserver observer;
+    NEARCUT_ASSIGN_OR_RETURN(const GranulePage page,
+                             reader
+                                 .open_page(granule, {expected.first_row, expected.first_column},
+                                            expected.granule.stored_lines, observer)
+                                 .map_error(add_path));
     if (page.count_pixels() != expected.count_pixels() || page.time != expected.time) {
       return make_modified_source_error(file.path);
     }

@@ -65,14 +65,29 @@ struct Footprint {
   Interval lon;
 };
 
-/// A cell of half a degree that holds pixels, and their times in minutes since 1970.
+/// A cell of half a degree that holds pixels, and their times in seconds since 1970, modulo 2^32.
 struct ObservedCell {
   std::uint32_t hash = 0;
-  std::int32_t first_minute = 0;
-  std::int32_t last_minute = 0;
+  std::uint32_t first_second = 0;
+  std::uint32_t last_second = 0;
+  std::uint32_t pixel_count = 0;
 
   bool operator==(const ObservedCell&) const = default;
 };
+
+/// Decoded values, with the longitude in the granule's own convention.
+struct LocatedPixel {
+  double lat = 0;
+  double lon = 0;
+  double time = 0;
+
+  bool operator==(const LocatedPixel&) const = default;
+};
+
+/// The first, a middle and the last pixel of a row of a granule. Each sample of a track is a line.
+using ScanLine = std::array<LocatedPixel, 3>;
+
+inline constexpr IndexRange kAllScanLines{0, INT64_MAX};
 
 /// What all pages of one granule state.
 struct GranuleIdentity {
@@ -90,6 +105,13 @@ struct GranuleIdentity {
   std::string instrument;
   /// See sources/swath/cell_sample.h.
   std::vector<ObservedCell> sample;
+  /// Excludes the scan lines at either end that another granule stores. `digest`, `time` and
+  /// `sample` cover those too.
+  IndexRange stored_lines = kAllScanLines;
+  /// The first and the last of `stored_lines` that have pixels.
+  std::array<ScanLine, 2> edge_lines{};
+  /// The omitted lines next to those, if there are any. Each is an edge line of another granule.
+  std::array<ScanLine, 2> adjacent_lines{};
 
   bool operator==(const GranuleIdentity&) const = default;
 };

@@ -38,10 +38,18 @@ DatasetVariable describe_position(std::size_t index) {
 }
 
 /// The decoded values of the result are `offset` + `factor` times those of `array`.
-Result<PixelArray> read_position_array(SourceArray array, const PixelCoordinates& coordinates,
-                                       std::size_t index, double factor, double offset) {
-  reinterpret_array(apply_unsigned_attribute(array.type, array.attributes), array);
-  NEARCUT_ASSIGN_OR_RETURN(Packing packing, read_coordinate_packing(array));
+Result<PixelArray> read_position_array(const SourceArray& stated,
+                                       const PixelCoordinates& coordinates,
+                                       const SourceProfile& source_profile, std::size_t index,
+                                       double factor, double offset) {
+  VariableProfile profile = get_variable_profile(source_profile, stated.name);
+  if (index != kPixelTimeIndex) {
+    // The range of a longitude is often that of the other convention.
+    profile.valid_range = {ValidRangeMode::ignore};
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const DecodedArray decoded, decode_array(stated, profile));
+  const SourceArray& array = decoded.array;
+  Packing packing = decoded.metadata.packings.front();
   packing.scale *= factor;
   packing.offset = packing.offset * factor + offset;
   if (array.default_fill_value && *array.default_fill_value != 0 &&
@@ -55,10 +63,10 @@ Result<PixelArray> read_position_array(SourceArray array, const PixelCoordinates
 }
 
 Result<PixelArray> read_angles(const SourceArray& array, const PixelCoordinates& coordinates,
-                               std::size_t index) {
+                               const SourceProfile& profile, std::size_t index) {
   const std::string units = to_lower_case(get_attribute_text(array.attributes, "units"));
   const double sign = units == "degrees_south" || units == "degrees_west" ? -1 : 1;
-  return read_position_array(array, coordinates, index,
+  return read_position_array(array, coordinates, profile, index,
                              units.starts_with("rad") ? 180 / std::numbers::pi : sign,
                              /*offset=*/0);
 }
@@ -103,7 +111,7 @@ Result<PixelArray> read_times(const ArraySource& source, const PixelCoordinates&
     NEARCUT_ASSIGN_OR_RETURN(
         const TimeUnits units,
         parse_time_units(file.calendar, get_attribute_text(time->attributes, "units")));
-    return read_position_array(*time, coordinates, kPixelTimeIndex, units.seconds_per_unit,
+    return read_position_array(*time, coordinates, profile, kPixelTimeIndex, units.seconds_per_unit,
                                units.epoch);
   }
   NEARCUT_ASSIGN_OR_RETURN(const double reference,
@@ -124,8 +132,8 @@ Result<PixelArray> read_times(const ArraySource& source, const PixelCoordinates&
                       "or another unit",
                       offsets.name, unit_name);
   }
-  return read_position_array(offsets, coordinates, kPixelTimeIndex, units->seconds_per_unit,
-                             reference);
+  return read_position_array(offsets, coordinates, profile, kPixelTimeIndex,
+                             units->seconds_per_unit, reference);
 }
 
 std::string format_name_sample(std::vector<std::string> names) {
@@ -243,12 +251,19 @@ Result<Granule> decode_granule(ArraySource& source, std::string_view file_name,
   granule.platform =
       read_label(source, {"platform", "platform_name", "mission_name", "satellite_name"});
   granule.instrument = read_label(source, {"instrument", "sensor"});
-  NEARCUT_ASSIGN_OR_RETURN(granule.arrays.emplace_back(),
-                           read_angles(*coordinates->lat, *coordinates, kPixelLatIndex));
-  NEARCUT_ASSIGN_OR_RETURN(granule.arrays.emplace_back(),
-                           read_angles(*coordinates->lon, *coordinates, kPixelLonIndex));
+  NEARCUT_ASSIGN_OR_RETURN(
+      granule.arrays.emplace_back(),
+      read_angles(*coordinates->lat, *coordinates, options.profile, kPixelLatIndex));
+  NEARCUT_ASSIGN_OR_RETURN(
+      granule.arrays.emplace_back(),
+      read_angles(*coordinates->lon, *coordinates, options.profile, kPixelLonIndex));
   NEARCUT_ASSIGN_OR_RETURN(granule.arrays.emplace_back(),
                            read_times(source, *coordinates, file_name, options.profile, file));
+  if (const SourceArray* times =
+          coordinates->time_offset != nullptr ? coordinates->time_offset : coordinates->time;
+      times != nullptr && !get_variable_profile(options.profile, times->name).valid_range) {
+    granule.unconfirmed_time_name = times->name;
+  }
   const PixelArray& lat = granule.arrays.front();
   granule.row_count = lat.row_dimension ? coordinates->lat->shape[*lat.row_dimension] : 1;
   granule.column_count = coordinates->lat->shape[*lat.column_dimension];

@@ -24,11 +24,13 @@ struct Granule {
   std::int64_t row_count = 1;
   std::int64_t column_count = 1;
   /// Those of kPositionNames, and then the selected variables. The packings of the former have the
-  /// missing values of the file.
+  /// missing values of the file, and that of the times also has its valid range.
   std::vector<PixelArray> arrays;
   /// In lower case. Empty if the file names none.
   std::string platform;
   std::string instrument;
+  /// The name of the array of times or time offsets, unless the profile decides its valid range.
+  std::string unconfirmed_time_name;
   /// Has no axes, and the metadata of the selected variables.
   CfFile file;
 

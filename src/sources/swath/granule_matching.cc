@@ -5,7 +5,8 @@
 
 #include "base/hash.h"
 #include "grid/step_copying.h"
-#include "sources/swath/cell_sample.h"
+#include "sources/swath/granule_index.h"
+#include "sources/swath/repeated_lines.h"
 
 namespace nearcut {
 namespace {
@@ -15,92 +16,40 @@ namespace {
 constexpr double kStepsPerSecond = 65536;
 constexpr std::uint32_t kPlatformSlotCount = 16;
 
-double get_duration(const Interval& time) { return time.max - time.min; }
-
-double get_overlap(const Interval& left, const Interval& right) {
-  return get_duration({std::max(left.min, right.min), std::min(left.max, right.max)});
-}
-
-/// Returns whether `others` have at least half of the time and of the cells of `granule`.
-bool is_mostly_covered(const GranuleIdentity& granule,
-                       std::span<const GranuleIdentity* const> others) {
-  double seconds = 0;
-  for (const GranuleIdentity* other : others) {
-    seconds += get_overlap(granule.time, other->time);
-  }
-  const auto [shared_count, decided_count] = count_shared_cells(granule, others);
-  return 2 * seconds >= get_duration(granule.time) && shared_count > 0 &&
-         2 * shared_count >= decided_count;
-}
-
-/// Returns whether the samples prove that over three quarters of `granule` are not in `other`.
-bool is_mostly_outside(const GranuleIdentity& granule, const GranuleIdentity& other) {
-  constexpr std::int64_t kMinDecidedCount = 4;
-  const auto [shared_count, decided_count] = count_shared_cells(granule, std::array{&other});
-  return decided_count >= std::min(kMinDecidedCount, std::ssize(granule.sample)) &&
-         4 * shared_count < decided_count;
-}
-
-/// Granules with their time steps or their source.
-class GranuleIndex {
- public:
-  struct Entry {
-    const GranuleIdentity* granule = nullptr;
-    std::vector<std::int64_t> indices;
-  };
-
-  void add_index(const GranuleIdentity& granule, std::int64_t index) {
-    max_duration_ = std::max(max_duration_, get_duration(granule.time));
-    Entry& entry = entries_[{granule.time.min, granule.digest}];
-    entry.granule = &granule;
-    entry.indices.push_back(index);
-  }
-
-  [[nodiscard]] std::vector<const Entry*> find_same_granules(const GranuleIdentity& granule) const {
-    std::vector<const Entry*> matches;
-    for (auto entry = entries_.lower_bound({granule.time.min - max_duration_ - 1, 0});
-         entry != entries_.end() && entry->first.first <= granule.time.max; ++entry) {
-      if (are_same_granule(granule, *entry->second.granule)) {
-        matches.push_back(&entry->second);
-      }
-    }
-    return matches;
-  }
-
- private:
-  /// By the first time and the digest.
-  std::map<std::pair<double, std::uint64_t>, Entry> entries_;
-  double max_duration_ = 0;
-};
+using Entries = std::vector<const GranuleIndex::Entry*>;
 
 class ChangePlanner {
  public:
-  ChangePlanner(const GranuleSeries& series, std::span<const GranuleSummary> summaries,
-                const Dataset* existing, GranuleConflictRule rule)
-      : series_(series), summaries_(summaries), existing_(existing), rule_(rule) {
+  ChangePlanner(const GranuleSeries& series, std::span<GranuleSummary> summaries,
+                const Dataset* existing, const GranuleChangeOptions& options)
+      : series_(series), summaries_(summaries), existing_(existing), options_(options) {
     for (std::int64_t step = 0; existing != nullptr && step < get_step_count(*existing); ++step) {
-      stored_.add_index(get_granule_page(*existing, step).granule, step);
+      stored_.add_index(get_granule_page(*existing, step), step);
     }
   }
 
   Result<GranuleChange> plan_change() {
-    std::vector<std::size_t> selected_indices;
     for (std::size_t index = 0; index < summaries_.size(); ++index) {
-      const GranuleSummary& summary = summaries_[index];
-      if (!summary.pages.empty()) {
-        NEARCUT_ASSIGN_OR_RETURN(const bool is_selected, select_granule(index));
-        ++(is_selected ? change_.new_granule_count : change_.skipped_granule_count);
-        if (!is_selected) {
-          continue;
-        }
-        selected_indices.push_back(index);
+      if (summaries_[index].pages.empty()) {
+        count_omitted_cells(summaries_[index]);
+        continue;
       }
-      change_.dropped.without_position += summary.dropped.without_position;
-      change_.dropped.without_time += summary.dropped.without_time;
+      NEARCUT_ASSIGN_OR_RETURN(const bool is_selected, select_granule(index));
+      if (is_selected) {
+        selected_indices_.push_back(index);
+      } else {
+        ++change_.skipped_granule_count;
+      }
     }
     NEARCUT_RETURN_IF_ERROR(check_replaced_granules());
+    NEARCUT_RETURN_IF_ERROR(restore_omitted_lines());
+    NEARCUT_RETURN_IF_ERROR(omit_repeated_lines());
+    for (const std::size_t index : selected_indices_) {
+      count_omitted_cells(summaries_[index]);
+    }
+    change_.new_granule_count = std::ssize(selected_indices_);
     change_.replaced_granule_count = std::ssize(replacements_);
-    build_dataset(std::move(selected_indices));
+    build_dataset();
     return std::move(change_);
   }
 
@@ -110,15 +59,41 @@ class ChangePlanner {
   }
 
   [[nodiscard]] std::string format_times(const GranuleIdentity& granule) const {
-    const Calendar calendar = series_.dataset.grid.calendar;
-    return fmt::format("{} to {}", format_time_value(calendar, std::floor(granule.time.min)),
-                       format_time_value(calendar, std::floor(granule.time.max)));
+    return format_granule_times(granule, series_.dataset.grid.calendar);
+  }
+
+  void count_omitted_cells(const GranuleSummary& summary) {
+    change_.dropped.without_position += summary.dropped.without_position;
+    change_.dropped.without_time += summary.dropped.without_time;
+    change_.repeated_pixel_count += summary.repeated_pixel_count;
+  }
+
+  [[nodiscard]] Result<Entries> find_same_granules(const GranuleIndex& index,
+                                                   std::size_t source_index) const {
+    const GranuleIdentity& granule = get_granule(source_index);
+    Entries matches;
+    for (const GranuleIndex::Entry* entry : index.find_granules(granule.time)) {
+      const GranuleIdentity& other = *entry->granule;
+      if (!are_same_granule(granule, other)) {
+        continue;
+      }
+      const bool is_certain = are_certainly_same(granule, other);
+      if (!is_certain && options_.coincidence_rule == CoincidenceRule::refuse) {
+        return make_coincidence_error(series_.sources[source_index].file.path, granule, other,
+                                      "the time and the area");
+      }
+      if (is_certain || options_.coincidence_rule == CoincidenceRule::repeated) {
+        matches.push_back(entry);
+      }
+    }
+    return matches;
   }
 
   Result<bool> select_granule(std::size_t source_index) {
     const GranuleIdentity& granule = get_granule(source_index);
     const std::string& path = series_.sources[source_index].file.path;
-    if (const auto others = given_.find_same_granules(granule); !others.empty()) {
+    NEARCUT_ASSIGN_OR_RETURN(const Entries others, find_same_granules(given_, source_index));
+    if (!others.empty()) {
       const GranuleIdentity& other = *others.front()->granule;
       if (other.digest == granule.digest) {
         return false;
@@ -131,18 +106,19 @@ class ChangePlanner {
           series_.sources[others.front()->indices.front()].file.path, format_times(other), path,
           format_times(granule));
     }
-    given_.add_index(granule, static_cast<std::int64_t>(source_index));
-    const auto matches = stored_.find_same_granules(granule);
+    given_.add_index(summaries_[source_index].pages.front(),
+                     static_cast<std::int64_t>(source_index));
+    if (const GranuleIndex::Entry* equal = stored_.find_equal_granule(granule);
+        equal != nullptr && equal->is_complete()) {
+      unchanged_sources_[equal] = source_index;
+      return false;
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const Entries matches, find_same_granules(stored_, source_index));
     if (matches.empty()) {
       return true;
     }
-    const auto& [stored, steps] = *matches.front();
-    const bool is_equal = matches.size() == 1 && stored->digest == granule.digest &&
-                          std::ssize(steps) == granule.page_count;
-    if (is_equal) {
-      return false;
-    }
-    if (rule_ == GranuleConflictRule::keep_stored) {
+    const GranuleIdentity* const stored = matches.front()->granule;
+    if (options_.conflict_rule == GranuleConflictRule::keep_stored) {
       std::vector<const GranuleIdentity*> kept;
       std::ranges::transform(matches, std::back_inserter(kept), &GranuleIndex::Entry::granule);
       if (is_mostly_covered(granule, kept)) {
@@ -154,7 +130,7 @@ class ChangePlanner {
                         path, format_times(granule), existing_->name, stored->name,
                         format_times(*stored));
     }
-    if (rule_ == GranuleConflictRule::refuse) {
+    if (options_.conflict_rule == GranuleConflictRule::refuse) {
       return make_error(ErrorCode::invalid_argument,
                         "'{}' ({}) conflicts with dataset '{}', which already has the granule '{}' "
                         "({}) with other values; pass --skip-existing to keep that and append only "
@@ -163,14 +139,18 @@ class ChangePlanner {
                         format_times(*stored));
     }
     for (const GranuleIndex::Entry* match : matches) {
-      replacements_[match].push_back(&granule);
+      replacements_[match].push_back(source_index);
     }
     return true;
   }
 
   /// One hour must not replace a day, nor a regional cut its orbit.
   [[nodiscard]] Status check_replaced_granules() const {
-    for (const auto& [entry, sources] : replacements_) {
+    for (const auto& [entry, source_indices] : replacements_) {
+      std::vector<const GranuleIdentity*> sources;
+      for (const std::size_t index : source_indices) {
+        sources.push_back(&get_granule(index));
+      }
       if (const GranuleIdentity& stored = *entry->granule; !is_mostly_covered(stored, sources)) {
         return make_error(ErrorCode::invalid_argument,
                           "the sources, such as '{}' ({}), may cover less than half of the granule "
@@ -184,7 +164,80 @@ class ChangePlanner {
     return {};
   }
 
-  void build_dataset(std::vector<std::size_t> source_indices) {
+  /// An update stores an unchanged source again if the granule that had its omitted scan lines is
+  /// replaced or removed. Without that source, the replacement must still have those lines.
+  Status restore_omitted_lines() {
+    if (options_.conflict_rule != GranuleConflictRule::replace) {
+      return {};
+    }
+    std::vector<std::pair<const GranuleIndex::Entry*, std::size_t>> restored;
+    for (const auto& [entry, source_index] : unchanged_sources_) {
+      if (!replacements_.contains(entry) && may_lose_omitted_lines(*entry->granule)) {
+        restored.emplace_back(entry, source_index);
+      }
+    }
+    const std::vector<decltype(replacements_)::value_type> replaced(replacements_.begin(),
+                                                                    replacements_.end());
+    for (const auto& [entry, source_index] : restored) {
+      replacements_[entry].push_back(source_index);
+      selected_indices_.push_back(source_index);
+      --change_.skipped_granule_count;
+    }
+    return options_.run_loop(replaced.size(), [&](std::size_t index) {
+      const auto& [entry, source_indices] = replaced[index];
+      return check_shared_lines_kept(series_, source_indices, *entry,
+                                     find_kept_granules(entry->granule->time));
+    });
+  }
+
+  [[nodiscard]] bool may_lose_omitted_lines(const GranuleIdentity& granule) const {
+    return std::ranges::any_of(kGranuleEdges, [&](std::size_t edge) {
+      return omits_lines(granule, edge) &&
+             std::ranges::none_of(find_kept_granules(granule.time), [&](const auto* other) {
+               return other->is_complete() && holds_omitted_lines(*other->granule, granule, edge);
+             });
+    });
+  }
+
+  [[nodiscard]] Entries find_kept_granules(const Interval& time) const {
+    Entries entries = stored_.find_granules(time);
+    std::erase_if(entries, [&](const auto* entry) { return replacements_.contains(entry); });
+    return entries;
+  }
+
+  /// A scan line belongs to the stored granule that has it, or else to the earliest source.
+  Status omit_repeated_lines() {
+    const auto get_order = [](const GranuleIdentity& granule) {
+      return std::pair(granule.time.min, granule.digest);
+    };
+    GranuleIndex selected;
+    for (const std::size_t index : selected_indices_) {
+      for (const GranulePage& page : summaries_[index].pages) {
+        selected.add_index(page, static_cast<std::int64_t>(index));
+      }
+    }
+    std::vector<GranuleIdentity> identities(selected_indices_.size());
+    NEARCUT_RETURN_IF_ERROR(options_.run_loop(identities.size(), [&](std::size_t index) -> Status {
+      const GranuleIdentity& granule = get_granule(selected_indices_[index]);
+      Entries neighbours = find_kept_granules(granule.time);
+      std::ranges::copy_if(
+          selected.find_granules(granule.time), std::back_inserter(neighbours),
+          [&](const auto* entry) { return get_order(*entry->granule) < get_order(granule); });
+      NEARCUT_ASSIGN_OR_RETURN(
+          identities[index], exclude_repeated_lines(series_, *selected.find_equal_granule(granule),
+                                                    neighbours, options_.coincidence_rule));
+      return {};
+    }));
+    return options_.run_loop(identities.size(), [&](std::size_t index) {
+      const std::size_t source_index = selected_indices_[index];
+      return identities[index].stored_lines == kAllScanLines
+                 ? Status()
+                 : restrict_summary(series_, source_index, identities[index],
+                                    summaries_[source_index]);
+    });
+  }
+
+  void build_dataset() {
     std::set<std::int64_t> discarded_steps;
     for (const auto& [entry, sources] : replacements_) {
       discarded_steps.insert(entry->indices.begin(), entry->indices.end());
@@ -196,10 +249,10 @@ class ChangePlanner {
       const std::int64_t step = find_nearest_step(existing_->grid.time->values, time_value);
       return get_time_value(*existing_, step) == time_value && !discarded_steps.contains(step);
     };
-    std::ranges::sort(source_indices, {},
+    std::ranges::sort(selected_indices_, {},
                       [&](std::size_t index) { return get_granule(index).digest; });
     std::map<double, std::pair<std::size_t, const GranulePage*>> steps;
-    for (const std::size_t index : source_indices) {
+    for (const std::size_t index : selected_indices_) {
       const std::string origin = get_granule(index).platform + get_granule(index).instrument;
       const std::uint32_t slot = compute_crc32c(as_byte_span(origin)) % kPlatformSlotCount;
       for (const GranulePage& page : summaries_[index].pages) {
@@ -233,39 +286,26 @@ class ChangePlanner {
   }
 
   const GranuleSeries& series_;
-  const std::span<const GranuleSummary> summaries_;
+  const std::span<GranuleSummary> summaries_;
   const Dataset* const existing_;
-  const GranuleConflictRule rule_;
+  const GranuleChangeOptions& options_;
   GranuleIndex stored_;
   GranuleIndex given_;
   /// For each stored granule that is replaced, the sources that overlap it.
-  std::map<const GranuleIndex::Entry*, std::vector<const GranuleIdentity*>> replacements_;
+  std::map<const GranuleIndex::Entry*, std::vector<std::size_t>> replacements_;
+  /// For stored granules, the sources that equal them.
+  std::map<const GranuleIndex::Entry*, std::size_t> unchanged_sources_;
+  std::vector<std::size_t> selected_indices_;
   GranuleChange change_;
 };
 
 }  // namespace
 
-bool are_same_granule(const GranuleIdentity& left, const GranuleIdentity& right) {
-  const auto may_be_equal = [](const std::string& first, const std::string& second) {
-    return first == second || first.empty() || second.empty();
-  };
-  const bool may_share_origin =
-      left.digest == right.digest || (may_be_equal(left.platform, right.platform) &&
-                                      may_be_equal(left.instrument, right.instrument));
-  const auto is_strictly_within = [](const Interval& inner, const Interval& outer) {
-    return outer.min < inner.min && inner.max < outer.max;
-  };
-  return may_share_origin && !(is_mostly_outside(left, right) && is_mostly_outside(right, left)) &&
-         (left.time == right.time || is_strictly_within(left.time, right.time) ||
-          is_strictly_within(right.time, left.time) ||
-          2 * get_overlap(left.time, right.time) >
-              std::min(get_duration(left.time), get_duration(right.time)));
-}
-
 Result<GranuleChange> plan_granule_change(const GranuleSeries& series,
-                                          std::span<const GranuleSummary> summaries,
-                                          const Dataset* existing, GranuleConflictRule rule) {
-  return ChangePlanner(series, summaries, existing, rule).plan_change();
+                                          std::span<GranuleSummary> summaries,
+                                          const Dataset* existing,
+                                          const GranuleChangeOptions& options) {
+  return ChangePlanner(series, summaries, existing, options).plan_change();
 }
 
 }  // namespace nearcut

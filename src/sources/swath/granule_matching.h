@@ -3,19 +3,22 @@
 #include <span>
 #include <vector>
 
+#include "sources/swath/coincidence_rule.h"
 #include "sources/swath/granule_series.h"
 
 // Decides which granules an ingest stores, so that none counts twice.
 
 namespace nearcut {
 
-/// Returns whether two files may hold the same observations, perhaps in different versions: they
-/// are not from different platforms or instruments, and share over half of the time of the shorter
-/// one and a quarter of the cells of the smaller one.
-[[nodiscard]] bool are_same_granule(const GranuleIdentity& left, const GranuleIdentity& right);
-
 /// What happens to a granule that the dataset has with other values.
 enum class GranuleConflictRule : std::uint8_t { refuse, keep_stored, replace };
+
+struct GranuleChangeOptions {
+  GranuleConflictRule conflict_rule = GranuleConflictRule::refuse;
+  CoincidenceRule coincidence_rule = CoincidenceRule::refuse;
+  /// Calls a function that reads a granule for each index below `count`, perhaps in parallel.
+  std::function<Status(std::size_t count, const std::function<Status(std::size_t)>&)> run_loop;
+};
 
 struct GranuleChange {
   /// The dataset of the series, with the pages to upload as its time steps. It may have none.
@@ -31,12 +34,14 @@ struct GranuleChange {
   std::int64_t skipped_granule_count = 0;
   /// Of the stored granules, and of those without any pixel.
   DroppedCells dropped;
+  std::int64_t repeated_pixel_count = 0;
 };
 
-/// `summaries` has one element per source. `existing` is null, or has all its steps.
+/// `summaries` has one element per source, and loses the scan lines that other granules store.
+/// `existing` is null, or has all its steps.
 [[nodiscard]] Result<GranuleChange> plan_granule_change(const GranuleSeries& series,
-                                                        std::span<const GranuleSummary> summaries,
+                                                        std::span<GranuleSummary> summaries,
                                                         const Dataset* existing,
-                                                        GranuleConflictRule rule);
+                                                        const GranuleChangeOptions& options);
 
 }  // namespace nearcut

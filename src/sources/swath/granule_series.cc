@@ -11,6 +11,7 @@
 #include "sources/series/compatibility.h"
 #include "sources/series/series_profile.h"
 #include "sources/swath/cell_sample.h"
+#include "sources/swath/scan_lines.h"
 
 namespace nearcut {
 namespace {
@@ -188,6 +189,55 @@ void add_to_digest(ByteSpan bytes, std::uint64_t& digest) {
   digest = mix_bits(mix_bits(1, digest), checksums);
 }
 
+/// Sentinels have few distinct values, and outliers are rare.
+Status check_time_range(const Granule& granule, const PixelObserver& observer,
+                        std::int64_t valid_count) {
+  const std::int64_t count = observer.out_of_range_count;
+  const bool has_varied_times = 100 * count > valid_count && observer.out_of_range_times.size() >
+                                                                 PixelObserver::kMaxSentinelCount;
+  if (granule.unconfirmed_time_name.empty() || !(has_varied_times || count > valid_count)) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "'{0}' is outside its valid range for {1} of {2} pixels, so the range may be "
+                    "wrong; pass --valid-range {0}=ignore if those times are right, or "
+                    "--valid-range {0}=stored to drop those pixels",
+                    granule.unconfirmed_time_name, count, count + valid_count);
+}
+
+std::int64_t count_pixels(const GranuleSummary& summary) {
+  std::int64_t pixel_count = 0;
+  for (const GranulePage& page : summary.pages) {
+    pixel_count += page.count_pixels();
+  }
+  return pixel_count;
+}
+
+/// Adds the pages of the stored lines of `identity` to `summary`, and completes `identity`.
+Status read_pages(const Granule& granule, const SegmentLayout& layout, PageReader& reader,
+                  const std::function<Status(const GranulePage&)>& visit_page,
+                  GranuleIdentity& identity, GranuleSummary& summary) {
+  bool is_first_line = true;
+  PixelObserver observer;
+  NEARCUT_RETURN_IF_ERROR(visit_scan_lines(
+      granule, layout, identity.stored_lines, reader, observer,
+      [&](std::int64_t, const ScanLine& line) {
+        if (std::exchange(is_first_line, false)) {
+          identity.edge_lines.front() = line;
+        }
+        identity.edge_lines.back() = line;
+      },
+      [&](GranulePage page) { return visit_page(summary.pages.emplace_back(std::move(page))); }));
+  summary.dropped = observer.dropped;
+  identity.page_count = std::ssize(summary.pages);
+  for (GranulePage& page : summary.pages) {
+    page.granule = identity;
+  }
+  return identity.stored_lines == kAllScanLines
+             ? check_time_range(granule, observer, count_pixels(summary))
+             : Status();
+}
+
 Result<GranuleSummary> read_summary(const Granule& granule, const SegmentLayout& layout,
                                     GranuleIdentity identity, PageReader& reader) {
   GranuleSummary summary;
@@ -198,11 +248,9 @@ Result<GranuleSummary> read_summary(const Granule& granule, const SegmentLayout&
                    {packing.scale, packing.offset, packing.valid_min, packing.valid_max});
     add_to_digest(std::as_bytes(std::span(numbers)), identity.digest);
   }
-  for (const PageOrigin origin : list_page_origins(granule, layout)) {
-    NEARCUT_ASSIGN_OR_RETURN(GranulePage page, reader.open_page(granule, origin, summary.dropped));
-    if (page.footprints.empty()) {
-      continue;
-    }
+  const auto add_to_identity = [&](const GranulePage& page) -> Status {
+    // The missing values and the valid range of the positions decide which cells are pixels.
+    identity.digest = mix_bits(identity.digest, page.count_pixels());
     for (std::size_t index = 0; index < granule.arrays.size(); ++index) {
       NEARCUT_ASSIGN_OR_RETURN(
           const ByteSpan values,
@@ -213,12 +261,9 @@ Result<GranuleSummary> read_summary(const Granule& granule, const SegmentLayout&
     for (const ObservedCell& cell : page.granule.sample) {
       add_cell_to_sample(cell, identity.sample);
     }
-    summary.pages.push_back(std::move(page));
-  }
-  identity.page_count = std::ssize(summary.pages);
-  for (GranulePage& page : summary.pages) {
-    page.granule = identity;
-  }
+    return {};
+  };
+  NEARCUT_RETURN_IF_ERROR(read_pages(granule, layout, reader, add_to_identity, identity, summary));
   return summary;
 }
 
@@ -282,6 +327,21 @@ Result<GranuleSummary> summarize_granule(const GranuleSeries& series, std::size_
       .instrument = granule.instrument};
   return read_summary(granule, layout, std::move(identity), reader)
       .map_error(std::bind_front(add_source_path, source.file));
+}
+
+Status restrict_summary(const GranuleSeries& series, std::size_t source_index,
+                        GranuleIdentity identity, GranuleSummary& summary) {
+  NEARCUT_ASSIGN_OR_RETURN(const Granule granule, open_granule(series, source_index));
+  const std::int64_t pixel_count = count_pixels(summary);
+  summary.pages.clear();
+  PageReader reader(series.dataset);
+  NEARCUT_RETURN_IF_ERROR(
+      read_pages(
+          granule, series.dataset.layout, reader, [](const auto&) { return Status(); }, identity,
+          summary)
+          .map_error(std::bind_front(add_source_path, series.sources[source_index].file)));
+  summary.repeated_pixel_count = pixel_count - count_pixels(summary);
+  return {};
 }
 
 }  // namespace nearcut

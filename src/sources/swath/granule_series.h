@@ -53,11 +53,17 @@ struct GranuleSummary {
   /// One per variable.
   std::vector<Packing> packings;
   DroppedCells dropped;
+  /// The pixels outside GranuleIdentity::stored_lines.
+  std::int64_t repeated_pixel_count = 0;
 };
 
 /// Reads all values of a granule. `reader` has the dataset of `series`, with its layout.
 [[nodiscard]] Result<GranuleSummary> summarize_granule(const GranuleSeries& series,
                                                        std::size_t source_index,
                                                        PageReader& reader);
+
+/// Makes `summary`, which has pages, that of the stored lines of `identity`.
+[[nodiscard]] Status restrict_summary(const GranuleSeries& series, std::size_t source_index,
+                                      GranuleIdentity identity, GranuleSummary& summary);
 
 }  // namespace nearcut

@@ -85,6 +85,14 @@ void decode_positions(const PixelArray& array, const Block& stored, std::int64_t
   }
 }
 
+/// Returns the decoded values that the valid range of `packing` contains.
+Interval decode_valid_range(const Packing& packing) {
+  Interval range;
+  range.include_value(packing.valid_min * packing.scale + packing.offset);
+  range.include_value(packing.valid_max * packing.scale + packing.offset);
+  return range;
+}
+
 }  // namespace
 
 std::vector<PageOrigin> list_page_origins(const Granule& granule, const SegmentLayout& layout) {
@@ -106,7 +114,7 @@ Packing get_stored_packing(const Granule& granule, std::size_t variable_index) {
   const DatasetVariable& variable = granule.arrays[variable_index].metadata;
   Packing packing = variable.packings.front();
   if (variable_index < kPositionNames.size()) {
-    packing.missing_values.clear();
+    packing = {.scale = packing.scale, .offset = packing.offset};
     if (!is_floating_point(variable.stored_type)) {
       packing.missing_values.push_back(get_position_fill_value(variable.stored_type));
     }
@@ -127,7 +135,7 @@ std::size_t PageReader::get_memory_bytes(const Dataset& dataset) {
 }
 
 Result<GranulePage> PageReader::open_page(const Granule& granule, PageOrigin origin,
-                                          DroppedCells& dropped) {
+                                          IndexRange lines, PixelObserver& observer) {
   granule_ = &granule;
   origin_ = origin;
   values_ = Block();
@@ -142,7 +150,7 @@ Result<GranulePage> PageReader::open_page(const Granule& granule, PageOrigin ori
     NEARCUT_RETURN_IF_ERROR(read_array(array, array.metadata.stored_type, positions_[index]));
   }
   GranulePage page{.first_row = origin.row, .first_column = origin.column};
-  locate_pixels(page, dropped);
+  locate_pixels(lines, page, observer);
   return page;
 }
 
@@ -186,12 +194,16 @@ Status PageReader::read_array(const PixelArray& array, DataType type, Block& val
   return {};
 }
 
-void PageReader::locate_pixels(GranulePage& page, DroppedCells& dropped) {
+void PageReader::locate_pixels(IndexRange lines, GranulePage& page, PixelObserver& observer) {
   const BlockShape& shape = dataset_.layout.segment_shape;
   const auto [rows, columns] = get_page_cells(*granule_, shape, origin_);
   FootprintBuilder footprints(dataset_);
   std::array<std::vector<double>, kPositionNames.size()> values;
   const auto& [lat, lon, time] = values;
+  const Interval valid_times =
+      decode_valid_range(granule_->arrays[kPixelTimeIndex].metadata.packings.front());
+  const bool is_track = granule_->is_track();
+  std::vector<LocatedPixel> line_pixels;
   for (std::int64_t row = 0, rest = rows.size() * columns.size(); rest > 0; ++row) {
     const std::int64_t count = std::min({rest, columns.size(), shape.lon});
     rest -= count;
@@ -200,17 +212,35 @@ void PageReader::locate_pixels(GranulePage& page, DroppedCells& dropped) {
       decode_positions(granule_->arrays[index], positions_[index], row * shape.lon, values[index]);
     }
     for (std::int64_t column = 0; column < count; ++column) {
+      const std::int64_t line_index =
+          is_track ? columns.begin + row * shape.lon + column : rows.begin + row;
+      if (!lines.contains(line_index)) {
+        continue;
+      }
       if (!(std::abs(lat[column]) <= -kSouthPole + kEdgeTolerance &&
             std::abs(lon[column]) <= kMaxLongitude)) {
-        ++dropped.without_position;
+        ++observer.dropped.without_position;
       } else if (!(std::abs(time[column]) <= kMaxPixelTime)) {
-        ++dropped.without_time;
+        ++observer.dropped.without_time;
+      } else if (!valid_times.contains({time[column], time[column]})) {
+        ++observer.dropped.without_time;
+        ++observer.out_of_range_count;
+        if (observer.out_of_range_times.size() <= PixelObserver::kMaxSentinelCount) {
+          observer.out_of_range_times.insert(time[column]);
+        }
       } else {
+        line_pixels.push_back({lat[column], lon[column], time[column]});
         page.time.include_value(time[column]);
         page.lon.include_value(lon[column]);
         add_pixel_to_sample(lat[column], lon[column], time[column], page.granule.sample);
         tiles_[row * shape.lon + column] =
             footprints.add_pixel(row, column, lat[column], lon[column]);
+      }
+      if (is_track || column + 1 == count) {
+        if (observer.visit_pixels && !line_pixels.empty()) {
+          observer.visit_pixels(line_index, line_pixels);
+        }
+        line_pixels.clear();
       }
     }
   }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <set>
 #include <vector>
 
 #include "grid/swath/granule_page.h"
@@ -28,6 +30,20 @@ struct DroppedCells {
   std::int64_t without_time = 0;
 };
 
+/// What a PageReader finds in the pages of one granule.
+struct PixelObserver {
+  /// A product has at most this many sentinels.
+  static constexpr std::size_t kMaxSentinelCount = 16;
+
+  DroppedCells dropped;
+  /// Those of `dropped.without_time` that only the valid range of the times removes, and up to
+  /// kMaxSentinelCount + 1 of their distinct times.
+  std::int64_t out_of_range_count = 0;
+  std::set<double> out_of_range_times;
+  /// May be empty. Receives the pixels that a page has of a scan line, if there are any.
+  std::function<void(std::int64_t line_index, std::span<const LocatedPixel>)> visit_pixels;
+};
+
 /// Reads the pages of granules, one variable at a time. Its cells are those of a page, row-major.
 class PageReader {
  public:
@@ -40,9 +56,9 @@ class PageReader {
   [[nodiscard]] static std::size_t get_memory_bytes(const Dataset& dataset);
 
   /// Reads the positions of a page, and returns it without its `granule`, which must outlive the
-  /// following calls.
+  /// following calls. Only the scan lines `lines` have pixels.
   [[nodiscard]] Result<GranulePage> open_page(const Granule& granule, PageOrigin origin,
-                                              DroppedCells& dropped);
+                                              IndexRange lines, PixelObserver& observer);
 
   /// For each cell of whole rows of chunks, the row-major index of its pixel's tile, or kNoTile.
   [[nodiscard]] std::span<const std::uint16_t> get_tiles() const { return tiles_; }
@@ -53,7 +69,7 @@ class PageReader {
 
  private:
   [[nodiscard]] Status read_array(const PixelArray& array, DataType type, Block& values);
-  void locate_pixels(GranulePage& page, DroppedCells& dropped);
+  void locate_pixels(IndexRange lines, GranulePage& page, PixelObserver& observer);
 
   const Dataset& dataset_;
   const Granule* granule_ = nullptr;

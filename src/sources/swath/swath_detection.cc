@@ -63,7 +63,8 @@ bool follows_swath_convention(const ArraySource& source, const PixelCoordinates&
     return true;
   }
   // A projected Level 3 product has the times of its observations too.
-  const bool is_gridded = level.starts_with("l3") || level.starts_with("l4") ||
+  const std::size_t digit_index = level.find_first_of("01234");
+  const bool is_gridded = (digit_index != std::string::npos && level[digit_index] >= '3') ||
                           get_text("cdm_data_type") == "grid" || has_projection(source) ||
                           are_dates_data(source, coordinates);
   const bool has_varying_time =
