@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import ssl
 import struct
 from dataclasses import dataclass, replace
 from typing import Any
@@ -63,11 +64,17 @@ def is_fault_free(statistics: JsonObject) -> bool:
 class GatewayClient:
     url: str
     token: str
+    # The certificate authority of an https:// URL.
+    ca_file: str | None = None
 
     def send_request(
         self, method: str, path: str, body: Any = None, headers: dict[str, str] | None = None
     ) -> http.client.HTTPResponse:
-        connection = http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=300)
+        address = urlsplit(self.url).netloc
+        connection = http.client.HTTPConnection(address, timeout=300)
+        if self.ca_file and self.url.startswith("https:"):
+            context = ssl.create_default_context(cafile=self.ca_file)
+            connection = http.client.HTTPSConnection(address, timeout=300, context=context)
         headers = {
             "Authorization": f"Bearer {self.token}",
             "Connection": "close",
@@ -104,7 +111,8 @@ class GatewayClient:
 def list_gateway_clients(cluster: Cluster) -> list[GatewayClient]:
     """Returns a client of each gateway, in the order of the compute nodes, with the root token."""
     config = cluster.read_config()
-    return [GatewayClient(url, config["token"]) for url in config["endpoints"]]
+    ca_file = config.get("ca_file")
+    return [GatewayClient(url, config["token"], ca_file) for url in config["endpoints"]]
 
 
 def add_user(cluster: Cluster, name: str, *options: object) -> list[GatewayClient]:
