@@ -50,9 +50,6 @@ def convert_series(name: str, series: Any) -> JsonObject:
             f"the index of input '{name}' holds no dates, and its name {index.name!r} is none of "
             + ", ".join(AXIS_NAMES)
         )
-    if getattr(index, "tz", None) is not None and index.is_normalized:
-        # Local midnights label days or months. East of Greenwich, UTC would give the previous ones.
-        index = index.tz_localize(None)
     try:
         values = (
             series.to_numpy(np.float64, na_value=np.nan)

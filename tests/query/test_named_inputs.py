@@ -356,6 +356,7 @@ def test_statistics_count_the_inputs(sst):
     [
         lambda index: index.to_csv(),
         lambda index: index.to_csv(header=False),
+        lambda index: index.tz_localize("Europe/Berlin").to_csv(),
         lambda index: (
             "\ufeff# An index\r\n" + index.to_csv(sep=";", decimal=",", lineterminator="\r\n")
         ),
@@ -366,7 +367,7 @@ def test_statistics_count_the_inputs(sst):
             )
         ),
     ],
-    ids=["pandas", "without_header", "spreadsheet", "date_columns"],
+    ids=["pandas", "without_header", "time_zone", "spreadsheet", "date_columns"],
 )
 def test_command_line_takes_a_query_file_and_a_series_file(
     cluster, sst, index, tmp_path, write_rows
@@ -394,6 +395,29 @@ def test_command_line_takes_a_query_file_and_a_series_file(
         xr.load_dataset(tmp_path / "result.nc")[["sst_mean"]].reset_coords(drop=True),
         expected.to_xarray()[["sst_mean"]].reset_coords(drop=True),
     )
+
+
+@pytest.mark.parametrize("time_zone", ["Europe/Berlin", "Asia/Tokyo", "America/Los_Angeles"])
+@pytest.mark.parametrize(("frequency", "period"), [("D", "day"), ("MS", "month")])
+def test_local_midnights_label_their_own_dates(sst, frequency, period, time_zone):
+    dates = pd.date_range("2020-01-01", "2020-04-30", freq=frequency, tz=time_zone)
+    series = pd.Series(np.arange(dates.size), dates)
+    query = sst.select(time=("2020-01", "2020-04"), lat=2, lon=2)
+
+    query = query.reduce_time(resample=period).with_inputs(index=series)
+    result = query.derive("sst_mean", "index:values").to_xarray()
+
+    np.testing.assert_array_equal(result.sst_mean.values.ravel(), series)
+
+
+def test_other_local_times_remain_instants(sst):
+    times = pd.date_range("2020-01-01T03:00", periods=10, tz="Asia/Tokyo")
+    series = pd.Series(np.arange(times.size), times)
+    query = sst.select(time=("2020-01-01", "2020-01-03"), lat=2, lon=2)
+
+    result = query.with_inputs(index=series).derive("sst", "index:values").to_xarray()
+
+    assert result.sst.values.ravel().tolist() == [1, 2, 3]
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@
 
 #include "grid/axis_factory.h"
 #include "grid/axis_kind.h"
+#include "grid/date_text.h"
 
 namespace nearcut {
 namespace {
@@ -37,6 +38,21 @@ Result<double> parse_coordinate(const Json& element, AxisKind kind, Calendar cal
   return number;
 }
 
+/// Returns the UTC offset of each element of `dates` if all are local midnights, else nothing. Such
+/// times label days or months, and east of Greenwich, UTC would give the previous ones.
+std::vector<double> find_midnight_offsets(const Json& dates) {
+  std::vector<double> offsets;
+  for (const Json& element : dates) {
+    const Result<DateText> date =
+        element.is_string() ? parse_date_text(element.get_ref<const std::string&>()) : DateText();
+    if (!date || date->date_time.second_of_day != 0) {
+      return {};
+    }
+    offsets.push_back(date->utc_offset_seconds);
+  }
+  return offsets;
+}
+
 /// Returns the samples in the order of their coordinates.
 Result<std::vector<Sample>> parse_samples(const Json& coordinates, const Json& values,
                                           AxisKind kind, Calendar calendar) {
@@ -47,6 +63,7 @@ Result<std::vector<Sample>> parse_samples(const Json& coordinates, const Json& v
                       "{} and {} elements",
                       get_axis_name(kind), coordinates.size(), values.size());
   }
+  const std::vector<double> offsets = find_midnight_offsets(coordinates);
   std::vector<Sample> samples;
   for (std::size_t index = 0; index < values.size(); ++index) {
     const Json& value = values[index];
@@ -57,7 +74,8 @@ Result<std::vector<Sample>> parse_samples(const Json& coordinates, const Json& v
     }
     NEARCUT_ASSIGN_OR_RETURN(const double coordinate,
                              parse_coordinate(coordinates[index], kind, calendar));
-    samples.emplace_back(coordinate, value.is_null() ? std::nan("") : value.get<double>());
+    samples.emplace_back(offsets.empty() ? coordinate : coordinate + offsets[index],
+                         value.is_null() ? std::nan("") : value.get<double>());
   }
   std::ranges::stable_sort(samples, {}, &Sample::first);
   if (const auto repeated = std::ranges::adjacent_find(samples, {}, &Sample::first);
