@@ -266,6 +266,26 @@ def test_integer_of_a_missing_value_is_missing(source):
         np.testing.assert_array_equal(result.integers, expected)
 
 
+def test_missing_value_in_an_integer_array_is_missing(source):
+    @nearcut.define_filter(along="time", outputs=["integers"])
+    def store_mean(sst, index=0):
+        floats, integers, items = np.zeros(1), np.zeros(2, np.int64), []
+        floats[0] = np.nanmean(sst)
+        items.append(0.0)
+        items[0] = floats[0]
+        if index == 0:
+            integers[0] = items[0]
+        else:
+            integers[index] += items[0]
+        return integers[index]
+
+    means = source.select().astype("float64").reduce_time().to_xarray().sst_mean
+    assert means.isnull().any()
+    for index in (0, 1):
+        result = source.select().apply(store_mean, index=index).to_xarray()
+        np.testing.assert_array_equal(result.integers, np.floor(means))
+
+
 def test_exception_fails_the_query_with_its_line_and_cell(source):
     counts = (source.values > 295).sum("time")
     row, column = np.argwhere(counts.values == 1)[0]

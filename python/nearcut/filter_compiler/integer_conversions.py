@@ -1,6 +1,7 @@
 """Makes `int(x)`, `round(x)` and similar calls raise an exception for NaN, as they do in Python.
 
-Numba converts NaN and infinities to an arbitrary integer, which would be output as a valid value.
+So does storing NaN in an array of integers. Numba converts NaN and infinities to an arbitrary
+integer, which would be output as a valid value.
 """
 
 import math
@@ -35,6 +36,17 @@ def implement_require_finite(value):  # type: ignore[no-untyped-def]  # Numba co
     return check_value if isinstance(number_type, types.Float) else lambda value: value
 
 
+def require_storable(container: Any, value: Any) -> Any:
+    """Exists only in compiled code. Returns `value`."""
+
+
+@overload(require_storable, jit_options=NO_WRAPPERS)
+def implement_require_storable(container, value):  # type: ignore[no-untyped-def]
+    if isinstance(container, types.Array) and isinstance(container.dtype, types.Integer):
+        return lambda container, value: require_finite(value)
+    return lambda container, value: value
+
+
 def is_conversion(function_ir: Any, call: Any) -> bool:
     try:
         callee = function_ir.infer_constant(call.func)
@@ -45,38 +57,49 @@ def is_conversion(function_ir: Any, call: Any) -> bool:
     )
 
 
+def needs_check(function_ir: Any, statement: Any) -> bool:
+    if isinstance(statement, ir.SetItem | ir.StaticSetItem):
+        return not statement.value.name.startswith(CHECKED_PREFIX)
+    call = statement.value if isinstance(statement, ir.Assign) else None
+    return (
+        isinstance(call, ir.Expr)
+        and call.op == "call"
+        and len(call.args) == 1
+        and not call.kws
+        and not call.args[0].name.startswith(CHECKED_PREFIX)
+        and is_conversion(function_ir, call)
+    )
+
+
 class ConversionRewrite(Rewrite):  # type: ignore[misc]
-    """Passes the argument of each conversion in the user's functions through require_finite()."""
+    """Passes each value that the user's functions may convert to an integer through a check."""
 
     def match(self, function_ir: Any, block: Any, *_: Any) -> bool:
-        self.block = block
-        self.calls = [
-            call
-            for call in block.find_exprs("call")
-            if function_ir.func_id.func.__module__ == USER_MODULE_NAME
-            and len(call.args) == 1
-            and not call.kws
-            and not call.args[0].name.startswith(CHECKED_PREFIX)
-            and is_conversion(function_ir, call)
-        ]
-        return bool(self.calls)
+        self.function_ir, self.block = function_ir, block
+        return function_ir.func_id.func.__module__ == USER_MODULE_NAME and any(
+            needs_check(function_ir, statement) for statement in block.body
+        )
 
     def apply(self) -> Any:
         scope, body = self.block.scope, []
+
+        def append_check(function: Any, arguments: list[Any], location: Any) -> Any:
+            check = scope.redefine("$check", location)
+            checked = scope.redefine(CHECKED_PREFIX, location)
+            body.append(
+                ir.Assign(ir.Global(function.__name__, function, location), check, location)
+            )
+            body.append(ir.Assign(ir.Expr.call(check, arguments, (), location), checked, location))
+            return checked
+
         for statement in self.block.body:
-            if isinstance(statement, ir.Assign) and any(
-                statement.value is call for call in self.calls
-            ):
-                call, location = statement.value, statement.loc
-                check = scope.redefine("$require_finite", location)
-                checked = scope.redefine(CHECKED_PREFIX, location)
-                body += [
-                    ir.Assign(
-                        ir.Global("require_finite", require_finite, location), check, location
-                    ),
-                    ir.Assign(ir.Expr.call(check, call.args, (), location), checked, location),
-                ]
-                call.args = [checked]
+            if needs_check(self.function_ir, statement):
+                if isinstance(statement, ir.Assign):
+                    call = statement.value
+                    call.args = [append_check(require_finite, call.args, statement.loc)]
+                else:
+                    arguments = [statement.target, statement.value]
+                    statement.value = append_check(require_storable, arguments, statement.loc)
             body.append(statement)
         self.block.body = body
         return self.block
