@@ -16,6 +16,8 @@ from http.client import HTTPException, HTTPResponse
 from pathlib import Path
 from typing import Any, cast
 
+from nearcut.config import get_cache_directory
+
 INITIAL_PROBE_DELAY_SECONDS = 0.06
 MIN_PROBE_DELAY_SECONDS = 0.03
 MIN_LATENCY_COUNT = 16
@@ -34,9 +36,8 @@ TLS_RECORD_BYTES = 2**14
 
 def get_failure_path(endpoint: str) -> Path:
     """Returns the file whose modification time is that of the gateway's last failure."""
-    directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
     name = hashlib.sha256(endpoint.rstrip("/").encode()).hexdigest()
-    return directory / "nearcut" / "failed-gateways" / name
+    return get_cache_directory() / "failed-gateways" / name
 
 
 def record_gateway_failure(endpoint: str) -> None:

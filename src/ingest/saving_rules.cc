@@ -60,7 +60,8 @@ Status check_saving_rules(const DataSnapshot& snapshot, const CatalogCache& cach
   }
   if (record.has_latest() && !request.may_discard_data()) {
     return make_error(ErrorCode::already_exists,
-                      "dataset '{}' already exists; choose another name, or pass --replace",
+                      "dataset '{}' already exists; choose another name, or replace it with "
+                      "--replace, replace=True in Python, or \"replace\": true over HTTP",
                       dataset.name);
   }
   return record.has_latest() ? Status() : check_prefix(cache, dataset.name, user);
