@@ -64,11 +64,25 @@ No variant changed a bit of these results. **The kept changes were compared only
 
 More tasks alone therefore reach 5 in none of the studies that were tried. Tiles smaller than a chunk each fetch the whole chunk.
 
+## Queries of one or two tasks, and the planning of match-ups
+
+Both changes are kept, and the results had equal bits. The figures are medians of four or five queries, in three alternating runs at a load average of 120 to 160.
+
+| Change | Study | Tasks | Seconds | CPU seconds of all nodes |
+|---|---|---|---|---|
+| Below 3 tasks of over 50 ms, divide the result's rows or columns at up to 44% more CPU time per division (604aa301) | Small `nino_regression` | 1 to 4 | 0.23 to 0.28, then 0.22 to 0.24 | 0.21 to 0.23, then **0.35 to 0.42** |
+| | Small heatwave intensity | 2 to 4 | 0.18 to 0.24, then 0.20 to 0.25 | 0.31 to 0.35, then **0.47 to 0.49** |
+| Searches of cells and steps start where even spacing would put them; the memory estimate of JSON skips strings (f88c0886) | Large `nearest_matchups` | 29 | 0.81 to 1.11, then 0.73 to 0.82 | 1.33 to 1.81, then 1.23 to 1.29 |
+
+**The first is a trade-off:** on a saturated machine it only costs. It changes no other plan of the small studies. With a limit of 4 tasks, the heatwaves had 8 tasks and took 0.8 CPU seconds.
+It divides no time window, because that would change the bits of a registered reducer.
+
 ## What stands in the way
 
 | Study | Measurement |
 |---|---|
-| The small sizes | They have 1 to 7 tasks for 8 cores. The planner divides no task below 25 ms, or at a cost of more than 6% of CPU time. |
+| The small sizes | They have 1 to 7 tasks for 8 cores. The planner divides no task below 25 ms, or, from 3 tasks on, at a cost of more than 6% of CPU time. |
+| Match-ups | A quarter of the gateway's time parses the 3.2 MB of JSON twice and writes it twice, one byte at a time. Each node then parses and plans again. |
 | Heatwave intensity | 12 tasks, with a flat profile; see [the thresholds](../design/heatwave-thresholds.md). |
 | Heatwave area | One task at both sizes: the dataset has one tile, which a spatial sum does not divide, and the 61 steps are fewer than the halo of 86. |
 | Degree heating weeks | 1.17 CPU seconds for 47 million values. A window of 84 steps holds 1 kB per cell, and merging that state is a sixth of the time. |
