@@ -22,11 +22,11 @@ find_owning_package() {
   dpkg-query --search "*${path#/usr}" | cut -d : -f 1
 }
 
-# Installs the header, manual, examples and shell completion under prefix $1.
+# Installs the header, manual, changelog, examples and shell completion under prefix $1.
 install_shared_files() {
   mkdir -p "$1"/share/{doc/nearcut,bash-completion/completions}
   cp -r "$repository/include" "$1"
-  cp -r "$repository"/{README.md,LICENSE,docs,examples} "$1/share/doc/nearcut"
+  cp -r "$repository"/{README.md,CHANGELOG.md,LICENSE,docs,examples} "$1/share/doc/nearcut"
   cp "/usr/share/doc/$(find_owning_package "$static_hdf5_library")/copyright" "$1/share/doc/nearcut/LICENSE.hdf5"
   cp /usr/share/doc/libjs-leaflet/copyright "$1/share/doc/nearcut/LICENSE.leaflet"
   "$binary" completion bash >"$1/share/bash-completion/completions/nearcut"

@@ -57,6 +57,7 @@ def test_debian_package_runs_the_main_job(package_directory, source_paths, tmp_p
     subprocess.run(["dpkg-deb", "--extract", package, tmp_path], check=True)
 
     assert_binary_runs_main_job(tmp_path / "usr/bin/nearcut", source_paths)
+    assert "Upgrade" in (tmp_path / "usr/share/doc/nearcut/CHANGELOG.md").read_text()
 
 
 def test_archive_runs_the_main_job_with_its_own_libraries(
