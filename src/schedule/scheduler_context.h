@@ -24,7 +24,13 @@ using SharedBlock = std::shared_ptr<Block>;
 /// Copies the bytes only if `block` has another holder.
 [[nodiscard]] inline Block unshare_block(SharedBlock&& block) {
   const SharedBlock holder = std::move(block);
-  return holder.use_count() == 1 ? std::move(*holder) : copy_to_block(holder->get_bytes());
+  if (holder.use_count() > 1) {
+    return copy_to_block(holder->get_bytes());
+  }
+  // use_count() is a relaxed load. Releasing a copy has acquire semantics, and so orders the reads
+  // of a former holder, such as a network thread, before the writes of the new owner.
+  SharedBlock(holder).reset();
+  return std::move(*holder);
 }
 
 /// Identifies one run of a task, or one transfer of a partial, within a coordinator.
