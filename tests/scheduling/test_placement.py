@@ -113,6 +113,8 @@ def test_explanation_uses_measured_link_rates(cluster):
             cluster.get_host(address).limit_link(1e9)
 
     assert measure_link(STORAGE_ADDRESS, "link", link_bound_query)["bottleneck"] == "link"
+    if IS_SANITIZER_BUILD:
+        pytest.skip("under a sanitizer, the gateway may be too slow to saturate the client link")
     explanation = measure_link(CLIENT_ADDRESS, "client_link", client_bound_query)
     assert explanation["bottleneck"] == "client_link"
 
