@@ -302,6 +302,7 @@
 - [U7: `cluster init` overwrote `ca.key`](u7-authority-key.md)
 - [U8: a repeated ingest never replaced a corrupt upload](u8-corrupt-upload.md)
 - [U9: one disk with sporadic read errors failed most appends](u9-sporadic-read-errors.md)
+- [A merge reused a block without synchronizing with the thread that had sent it](unshared-block-race.md)
 - [US1: an append duplicated a step that an earlier release had stored](us1-unrounded-stored-time.md)
 - [US2: `cluster restart --dir` by a new release stopped a gateway of an old cluster](us2-restart-by-another-release.md)
 - [US3: a dataset of 745,000 steps could not be shown or corrected](us3-long-time-axis.md)
