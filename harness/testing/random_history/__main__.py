@@ -12,6 +12,7 @@ import itertools
 import json
 import random
 import shutil
+import signal
 import sys
 import tempfile
 import threading
@@ -176,6 +177,8 @@ def parse_options():
 
 def main():
     options = parse_options()
+    # SIGTERM must also stop the cluster.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     topology, memory_bytes = TOPOLOGIES[options.topology], options.memory_mib << 20
     directory = options.directory or Path(tempfile.mkdtemp(prefix="nearcut-history-"))
     directory.mkdir(parents=True, exist_ok=not options.directory)

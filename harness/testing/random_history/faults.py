@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import shutil
 import signal
 import subprocess
@@ -10,7 +9,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness.cluster import has_exited, wait_until
+from harness.cluster import has_exited, send_signal, wait_until
 from harness.faults import isolate_nodes, partition_node
 from harness.testing.random_history.history import Fault, Outage
 
@@ -105,7 +104,7 @@ class FaultInjector:
     def _kill_node(self, node, kind):
         self._killed_pids.add(node["pid"])
         if kind == "termination":
-            os.kill(node["pid"], signal.SIGTERM)
+            send_signal(node["pid"], signal.SIGTERM)
             wait_until(lambda: has_exited(node["pid"]), f"node {node['id']} has exited")
         else:
             self._cluster.kill_node(node)
