@@ -7,7 +7,7 @@ two polar passes that state only a date, and two unnamed satellites in tandem. A
 
 **Cause.** Simultaneous cells counted as proof of identity. Only levels that begin with `L3` or `L4` counted as gridded.
 
-**Fix.** Proof is a common first or last scan line, or a full sample of cells that coincide within seconds. Without it, ingest asks for `--coincident-pixels`. The first digit of the level decides.
+**Fix.** Proof is a common first or last scan line, or cells that coincide within seconds, of which a track needs a full sample. Without it, ingest asks for `--coincident-pixels`. The first digit of the level decides.
 
 **Tests.** `test_granule_that_may_be_another_observation_is_questioned` and `test_gridded_product_with_time_offsets_is_no_swath` in `tests/swath/`
 

@@ -110,6 +110,15 @@ def test_update_replaces_a_corrected_track(cluster, dataset_name, tmp_path):
     assert_swath_equals(cluster, dataset_name, paths[1:])
 
 
+def test_update_replaces_a_small_granule_with_other_ends(cluster, dataset_name, tmp_path):
+    scanner = Instrument(row_count=100, column_count=1354, granule_seconds=15)
+    old, new = (make_granule(scanner, 0, seed).isel(ni=slice(650, 700)) for seed in (0, 1))
+    paths = write_granule_files([old, new.isel(nj=slice(10, -10))], tmp_path)
+    cluster.run("ingest", dataset_name, paths[0])
+    cluster.run("ingest", dataset_name, paths[1], "--update")
+    assert_swath_equals(cluster, dataset_name, paths[1:])
+
+
 def test_update_replaces_only_its_regional_cut(cluster, dataset_name, tmp_path):
     paths = write_granule_files(make_regional_cuts(), tmp_path)
     cluster.run("ingest", dataset_name, *paths)

@@ -52,6 +52,10 @@ bool may_share_origin(const GranuleIdentity& left, const GranuleIdentity& right)
                                          may_be_equal(left.instrument, right.instrument));
 }
 
+bool is_track(const GranuleIdentity& granule) {
+  return std::ranges::all_of(granule.edge_lines, is_single_pixel);
+}
+
 bool are_same_granule(const GranuleIdentity& left, const GranuleIdentity& right) {
   return do_share_most_time(left.time, right.time) &&
          (may_share_origin(left, right)
@@ -63,9 +67,9 @@ bool are_certainly_same(const GranuleIdentity& left, const GranuleIdentity& righ
   if (left.digest == right.digest) {
     return true;
   }
-  // Few cells, or cells without times, do not tell observations apart.
+  // A few cells of a track, or cells without times, do not tell observations apart.
   const auto has_weak_sample = [](const GranuleIdentity& granule) {
-    return has_one_time(granule) || granule.sample.size() < kMaxSampleSize;
+    return has_one_time(granule) || (is_track(granule) && granule.sample.size() < kMaxSampleSize);
   };
   const auto share_edge_line = [&](std::size_t edge) {
     LineSearch search(left.edge_lines[edge], /*ignores_time=*/false);

@@ -23,6 +23,9 @@ namespace nearcut {
 /// such as those of two ships that travel together.
 [[nodiscard]] bool are_certainly_same(const GranuleIdentity& left, const GranuleIdentity& right);
 
+/// Also holds for a cut of a swath that begins and ends with a single pixel.
+[[nodiscard]] bool is_track(const GranuleIdentity& granule);
+
 /// Returns whether all pixels have the same time, which may be only a date.
 [[nodiscard]] inline bool has_one_time(const GranuleIdentity& granule) {
   return granule.time.min == granule.time.max;

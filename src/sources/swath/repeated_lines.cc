@@ -104,8 +104,7 @@ bool may_share_inner_pixels(const GranuleIndex::Entry& source,
     return false;
   }
   // The platform of a track may name a whole fleet.
-  if (granule.platform.empty() || other.platform.empty() ||
-      std::ranges::all_of(granule.edge_lines, is_single_pixel)) {
+  if (granule.platform.empty() || other.platform.empty() || is_track(granule)) {
     return count_shared_cells(granule, std::array{&other}, CellCriterion::coincident).shared_count >
            0;
   }
