@@ -31,6 +31,7 @@
 - [A8: `rolling_mean` made a constant series vary](a8-mean-of-equal-values.md)
 - [A9: a percentile of sums was converted with one offset](a9-median-of-sums.md)
 - [The expiry of records removed the attempt of a new job](attempt-of-new-job-removed.md)
+- [An audit filled a disk with second copies of an open ingest's shards](audit-duplicates-uploads.md)
 - [C1: Dask served one version for another](c1-dask-keys.md)
 - [C10, C5, C19 and C23: position files were misread](c10-position-files.md)
 - [C12: Python could not send a large query over a slow link](c12-slow-upload.md)

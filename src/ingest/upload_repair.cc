@@ -45,8 +45,7 @@ Status copy_missed_uploads(const ShardCopier::Dependencies& node, BlobService& b
     for (const std::size_t group_index : group_indices) {
       const auto copy_if_absent = [&](const ShardDescriptor& shard) -> Status {
         NEARCUT_RETURN_IF_ERROR(options.limit_rate ? options.limit_rate() : Status{});
-        return node.store.contains_shard(shard.key) ? Status{}
-                                                    : copier.add_shard(group_index, shard);
+        return copier.add_absent_shard(group_index, shard);
       };
       NEARCUT_RETURN_IF_ERROR(
           map.visit_group_shards(group_index, *attempt->dataset, attempt->extent, copy_if_absent));

@@ -48,12 +48,20 @@ Status ShardCopier::add_absent_shards(std::size_t group_index, const Dataset& da
                                       const TimeExtent& extent) {
   NEARCUT_RETURN_IF_ERROR(check_running());
   return map_->visit_group_shards(group_index, dataset, extent, [&](const ShardDescriptor& shard) {
-    return node_.store.contains_shard(shard.key) ? Status{} : add_shard(group_index, shard);
+    return add_absent_shard(group_index, shard);
   });
 }
 
+Status ShardCopier::add_absent_shard(std::size_t group_index, const ShardDescriptor& shard) {
+  return node_.store.contains_shard(shard.key) ? Status{} : queue_shard({group_index, shard});
+}
+
 Status ShardCopier::add_shard(std::size_t group_index, const ShardDescriptor& shard) {
-  queue_.push_back({group_index, shard});
+  return queue_shard({group_index, shard, /*replaces_file=*/true});
+}
+
+Status ShardCopier::queue_shard(QueuedShard shard) {
+  queue_.push_back(std::move(shard));
   return queue_.size() < kMaxQueuedShardCount ? Status{} : copy_queued_shards();
 }
 
@@ -208,6 +216,10 @@ Result<bool> ShardCopier::store_shard(const NodeId& source, const QueuedShard& s
                                       std::uint64_t size, ByteSpan first_bytes) {
   if (size == 0) {
     return false;
+  }
+  // An open ingest uploads shards while they are queued, and a second copy could fill the disk.
+  if (!shard.replaces_file && node_.store.contains_shard(shard.descriptor.key)) {
+    return true;
   }
   if (size > get_max_shard_bytes(shard.descriptor)) {
     request_verification(node_.rpc, source, shard.descriptor.key);

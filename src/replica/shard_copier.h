@@ -61,7 +61,10 @@ class ShardCopier {
 
   void set_progress_handler(ProgressHandler handler) { on_progress_ = std::move(handler); }
 
-  /// Queues those shards of `extent` in one group that have no file here.
+  /// Queues a shard that has no file here. It is not stored if a file has arrived meanwhile.
+  [[nodiscard]] Status add_absent_shard(std::size_t group_index, const ShardDescriptor& shard);
+
+  /// Calls add_absent_shard() for the shards of `extent` in one group.
   [[nodiscard]] Status add_absent_shards(std::size_t group_index, const Dataset& dataset,
                                          const TimeExtent& extent);
 
@@ -82,8 +85,10 @@ class ShardCopier {
   struct QueuedShard {
     std::size_t group_index = 0;
     ShardDescriptor descriptor;
+    bool replaces_file = false;
   };
 
+  [[nodiscard]] Status queue_shard(QueuedShard shard);
   [[nodiscard]] Status copy_queued_shards();
   /// Returns the sources of the group's shards, in the order in which they are asked.
   [[nodiscard]] std::vector<NodeId> list_sources(std::size_t group_index) const;
