@@ -160,6 +160,10 @@ def test_waiting_memory_checks_continue(cluster, alice):
     wait_until(lambda: not has_large_plan(cluster), "the abandoned planning has ended", 15)
 
 
+@pytest.mark.skipif(
+    os.environ.get("NEARCUT_SANITIZER") == "tsan",
+    reason="under ThreadSanitizer, planning these chains takes minutes",
+)
 def test_admitted_chains_do_not_block_the_scheduler(alice, bob):
     """A task has about 10 million regions, which is admitted."""
     point = {"name": "point", "lat": 1, "lon": 1}
