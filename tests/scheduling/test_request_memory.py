@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import nearcut
-from harness.cluster import start_cluster
+from harness.cluster import IS_SANITIZER_BUILD, start_cluster
 from harness.gateway import ResultStream, add_user, list_gateway_clients
 from harness.registered_filters import EXAMPLE_SOURCES, register_filter
 from harness.source_files import write_source_file
@@ -244,10 +244,12 @@ def test_concurrent_and_stalled_readers_of_large_metadata(
         file.summary = history
     small_cluster.run("ingest", dataset_name, source)
     gateway = list_gateway_clients(small_cluster)[0]
+    # A request waits at most 30 s for memory, and ThreadSanitizer needs that long for 120.
+    request_count = 40 if IS_SANITIZER_BUILD else 120
 
     with contextlib.ExitStack() as stack:
         request_line = f"GET {path.format(dataset_name)}"
-        responses = [open_request(stack, gateway, request_line) for _ in range(120)]
+        responses = [open_request(stack, gateway, request_line) for _ in range(request_count)]
         status_lines = {response.readline() for response in responses}
         assert status_lines == {b"HTTP/1.1 200 OK\r\n"}
         assert all(history.encode() in response.read() for response in responses[::20])
