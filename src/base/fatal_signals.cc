@@ -13,8 +13,12 @@
 namespace nearcut {
 namespace {
 
-/// Neither allocates nor locks, because the heap may be corrupt.
+constexpr unsigned kReportTimeoutSeconds = 10;
+
+/// Does not allocate, because the heap may be corrupt.
 void report_fatal_signal(int signal_number) {
+  // A full pipe or the loader's lock can block the report. SIGALRM then ends the other threads.
+  alarm(kReportTimeoutSeconds);
   std::array<char, 16> thread_name{};
   prctl(PR_GET_NAME, thread_name.data());
   std::array<char, 64> line{};
