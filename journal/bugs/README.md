@@ -201,6 +201,7 @@
 - [SW2: grids were taken for swaths](sw2-grid-as-swath.md)
 - [SW3: pixels counted twice, or on another day](sw3-repeated-pixels.md)
 - [SW4: an append still dropped or replaced other observations nearby](sw4-nearby-observations.md)
+- [SW5: an append omitted pixels that no granule stored](sw5-omitted-pixels.md)
 - [TA1: `convert_units` skipped variables that are no outputs (with TA2)](ta1-unconverted-operands.md)
 - [TA10: a second regrid depended on the longitude convention](ta10-regrid-after-crop.md)
 - [TA11: a trend was converted with the tropical year](ta11-year-of-trend.md)

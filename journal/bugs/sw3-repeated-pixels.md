@@ -19,8 +19,8 @@
 | Only the edge lines, for partial overlaps | Failed: a narrower cut has neither end of the neighbour's line. Cuts of one platform whose times and footprints overlap are therefore refused, unless they have the same lines. |
 
 **Cost and limits.** A page's metadata grow by about 430 bytes. The positions of a granule are read once more if an edge line of a neighbour is within a second of its time,
-and again if it omits lines; that time was not measured. Disjoint cuts by index with different lines may be refused, because the bounds of their footprints overlap. A line that only
-the new granule has within the overlap is omitted too. Without a `platform`, a partial overlap that reaches no edge line is found only by the sample. A renamed granule whose times
+and again if it omits lines; that time was not measured. Disjoint cuts by index with different lines may be refused, because the bounds of their footprints overlap. Lines that only
+the new granule has within the overlap were omitted too, which is [SW5](sw5-omitted-pixels.md). Without a `platform`, a partial overlap that reaches no edge line is found only by the sample. A renamed granule whose times
 also moved by over 20 s looks like a satellite in tandem.
 
 **Tests.** `tests/swath/test_repeated_pixels.py`; the tests of times in `test_swath_ingest.py`; and in `test_swath_samples.py`, overlapping parts of the real AMSR2, MODIS, ASCAT and Jason-1 files.

@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+import xarray as xr
 
 from harness.swaths import Instrument, make_granule, read_pixels
 from harness.testing.ingest import assert_ingest_refused
+from harness.testing.marks import expect_bug
 from harness.testing.swaths import (
     FIRST_SECOND,
     assert_binned,
@@ -199,3 +201,113 @@ def test_repeated_samples_of_a_track_count_once(
     *paths, whole = write_granule_files([*cuts, track], tmp_path)
     cluster.run("ingest", dataset_name, *paths)
     assert_binned(cluster.query(make_binning_query(dataset_name)), read_pixels([whole], ["sst"]))
+
+
+def make_fleet_day(day):
+    """Returns the hourly samples of five buoys, one buoy after another, with both midnights."""
+    buoys, hours = (axis.ravel() for axis in np.mgrid[:5, 24 * day : 24 * day + 25])
+    return xr.Dataset(
+        {
+            "lat": ("sample", 10.3 + 3 * buoys + 0.01 * hours, {"units": "degrees_north"}),
+            "lon": ("sample", 20.3 + 5 * buoys, {"units": "degrees_east"}),
+            "time": ("sample", hours, {"units": "hours since 2020-01-01"}),
+            "sst": ("sample", 280 + buoys + np.sqrt(hours)),
+        }
+    )
+
+
+@pytest.mark.parametrize("options", [[], REPEATED], ids=["default", "repeated"])
+def test_one_repeated_sample_does_not_drop_other_buoys(cluster, dataset_name, tmp_path, options):
+    first, second = write_granule_files([make_fleet_day(0), make_fleet_day(1)], tmp_path)
+    cluster.run("ingest", dataset_name, first)
+    arguments = [second, "--append", *options]
+    assert_ingest_refused(cluster, dataset_name, arguments, "pixels of the granule")
+
+
+def make_track_with_a_gap():
+    track = make_track(0)
+    return [track.isel(sample=np.r_[:160, 165:190]), track.isel(sample=slice(150, None))]
+
+
+def make_track_with_a_gap_after_its_first_sample():
+    track = make_track(0)
+    return [track.isel(sample=slice(150)), track.isel(sample=np.r_[150, 200:300])]
+
+
+def make_granule_with_absent_lines():
+    granule = make_granule(FINE_SCANNER, 0)
+    return [granule.isel(nj=np.r_[:210, 211:230]), granule.isel(nj=slice(200, None))]
+
+
+def make_granule_with_fewer_located_pixels():
+    first, second = cut_lines(make_granule(FINE_SCANNER, 0), (0, 230), (200, 400))
+    first = first.copy(deep=True)
+    first.sst_dtime[0, 215, 10:20] = -32768
+    return [first, second]
+
+
+def make_reprocessed_granule_without_the_gap():
+    first, second = make_granule_with_fewer_located_pixels()
+    return [first, shift_positions(second, 1e-4)]
+
+
+@pytest.mark.parametrize("is_reversed", [False, True], ids=["start", "end"])
+@pytest.mark.parametrize(
+    "make_pair",
+    [
+        make_track_with_a_gap,
+        make_track_with_a_gap_after_its_first_sample,
+        make_granule_with_absent_lines,
+        make_granule_with_fewer_located_pixels,
+        make_reprocessed_granule_without_the_gap,
+    ],
+)
+def test_pixels_that_the_neighbour_lacks_are_not_dropped(
+    cluster, dataset_name, tmp_path, make_pair, is_reversed
+):
+    order = {name: slice(None, None, -1 if is_reversed else 1) for name in ("nj", "sample")}
+    granules = [granule.isel(order, missing_dims="ignore") for granule in make_pair()]
+    paths = write_granule_files(granules, tmp_path)
+    cluster.run("ingest", dataset_name, paths[0])
+    assert_ingest_refused(cluster, dataset_name, [paths[1], "--append"], "may lack some of its")
+    cluster.run("ingest", dataset_name, paths[1], "--append", *DISTINCT)
+    assert_swath_equals(cluster, dataset_name, paths)
+
+
+@pytest.mark.parametrize("repeated_count", [128, 129])
+def test_overlap_beyond_the_checksums_is_questioned(
+    cluster, dataset_name, tmp_path, repeated_count
+):
+    whole = make_granule(Instrument(600, 60, 45), 0)
+    parts = cut_lines(whole, (0, 200 + repeated_count), (200, 600))
+    *paths, whole_path = write_granule_files([*parts, whole], tmp_path)
+    if repeated_count > 128:
+        assert_ingest_refused(cluster, dataset_name, paths, "share over 128")
+    cluster.run("ingest", dataset_name, *paths, *(REPEATED if repeated_count > 128 else []))
+    assert_swath_equals(cluster, dataset_name, [whole_path])
+
+
+@pytest.mark.parametrize(
+    "has_platform",
+    [
+        True,
+        pytest.param(False, marks=expect_bug("SW5: the sample misses the overlap", "committed")),
+    ],
+)
+def test_small_overlap_within_two_cuts_is_refused(cluster, dataset_name, tmp_path, has_platform):
+    """The cuts share a column. The second lacks three lines at each end, but no second."""
+    granule = make_granule(Instrument(2030, 200, 300), 0)
+    granule = granule if has_platform else granule.drop_attrs(deep=False)
+    cuts = [granule.isel(ni=slice(61)), granule.isel(nj=slice(3, -3), ni=slice(60, None))]
+    first, second = write_granule_files(cuts, tmp_path)
+    cluster.run("ingest", dataset_name, first)
+    assert_ingest_refused(cluster, dataset_name, [second, "--append"], "pixels of the granule")
+
+
+@expect_bug("SW5: only the first and the last sample of a file are compared", "committed")
+def test_repeated_samples_within_two_fleet_files_are_refused(cluster, dataset_name, tmp_path):
+    """Three buoys have the sample of midnight in both files."""
+    days = [make_fleet_day(0), make_fleet_day(1).isel(sample=slice(25, 100))]
+    first, second = write_granule_files(days, tmp_path)
+    cluster.run("ingest", dataset_name, first)
+    assert_ingest_refused(cluster, dataset_name, [second, "--append"], "pixels of the granule")

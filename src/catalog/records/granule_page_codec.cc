@@ -52,6 +52,9 @@ void encode_granule_page(const GranulePage& page, dataset_proto::GranulePage& ou
   if (page.granule.stored_lines != kAllScanLines) {
     encode_lines(page.granule.adjacent_lines, *output.mutable_granule_adjacent_lines());
   }
+  output.set_granule_first_checksums(page.granule.edge_checksums.front());
+  output.set_granule_last_checksums(page.granule.edge_checksums.back());
+  output.set_granule_line_count(page.granule.line_count);
   output.set_first_row(page.first_row);
   output.set_first_column(page.first_column);
   encode_interval(page.time, *output.mutable_time());
@@ -84,6 +87,8 @@ GranulePage decode_granule_page(const dataset_proto::GranulePage& input) {
   page.granule.stored_lines = {input.granule_line_begin(), input.granule_line_end()};
   page.granule.edge_lines = decode_lines(input.granule_edge_lines());
   page.granule.adjacent_lines = decode_lines(input.granule_adjacent_lines());
+  page.granule.edge_checksums = {input.granule_first_checksums(), input.granule_last_checksums()};
+  page.granule.line_count = input.granule_line_count();
   page.footprints.reserve(input.footprints_size());
   for (const dataset_proto::Footprint& footprint : input.footprints()) {
     page.footprints.push_back({{footprint.row_begin(), footprint.row_end()},

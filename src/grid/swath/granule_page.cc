@@ -54,6 +54,7 @@ std::size_t estimate_page_memory_bytes(const Dataset& dataset) {
   for (const auto& page : dataset.granule_pages) {
     byte_count += kAllocationBytes + sizeof(GranulePage) + page->granule.name.size() +
                   page->granule.platform.size() + page->granule.instrument.size() +
+                  2 * page->granule.edge_checksums.front().size() +
                   sizeof(ObservedCell) * page->granule.sample.size() +
                   sizeof(Footprint) * page->footprints.size();
   }

@@ -112,6 +112,10 @@ struct GranuleIdentity {
   std::array<ScanLine, 2> edge_lines{};
   /// The omitted lines next to those, if there are any. Each is an edge line of another granule.
   std::array<ScanLine, 2> adjacent_lines{};
+  /// Of the stored lines from each edge inward. See sources/swath/outer_lines.h.
+  std::array<std::string, 2> edge_checksums;
+  /// The number of `stored_lines` that have pixels.
+  std::int64_t line_count = 0;
 
   bool operator==(const GranuleIdentity&) const = default;
 };

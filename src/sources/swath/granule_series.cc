@@ -11,7 +11,7 @@
 #include "sources/series/compatibility.h"
 #include "sources/series/series_profile.h"
 #include "sources/swath/cell_sample.h"
-#include "sources/swath/scan_lines.h"
+#include "sources/swath/outer_lines.h"
 
 namespace nearcut {
 namespace {
@@ -217,18 +217,21 @@ std::int64_t count_pixels(const GranuleSummary& summary) {
 Status read_pages(const Granule& granule, const SegmentLayout& layout, PageReader& reader,
                   const std::function<Status(const GranulePage&)>& visit_page,
                   GranuleIdentity& identity, GranuleSummary& summary) {
-  bool is_first_line = true;
+  identity.line_count = 0;
+  OuterLines outer_lines;
   PixelObserver observer;
   NEARCUT_RETURN_IF_ERROR(visit_scan_lines(
       granule, layout, identity.stored_lines, reader, observer,
-      [&](std::int64_t, const ScanLine& line) {
-        if (std::exchange(is_first_line, false)) {
-          identity.edge_lines.front() = line;
+      [&](const LineSummary& line) {
+        if (identity.line_count++ == 0) {
+          identity.edge_lines.front() = line.pixels;
         }
-        identity.edge_lines.back() = line;
+        identity.edge_lines.back() = line.pixels;
+        outer_lines.add_line(line);
       },
       [&](GranulePage page) { return visit_page(summary.pages.emplace_back(std::move(page))); }));
   summary.dropped = observer.dropped;
+  identity.edge_checksums = {outer_lines.compute_checksums(0), outer_lines.compute_checksums(1)};
   identity.page_count = std::ssize(summary.pages);
   for (GranulePage& page : summary.pages) {
     page.granule = identity;

@@ -1,35 +1,41 @@
 #include "sources/swath/repeated_lines.h"
 
 #include "sources/swath/cell_sample.h"
-#include "sources/swath/scan_lines.h"
+#include "sources/swath/outer_lines.h"
 
 namespace nearcut {
 namespace {
 
 constexpr std::size_t get_opposite_edge(std::size_t edge) { return 1 - edge; }
 
-/// Runs `searches` on a source, and returns the range of its lines with pixels.
-Result<IndexRange> search_source(const GranuleSeries& series, std::size_t source_index,
-                                 std::span<LineSearch> searches) {
+/// Runs `searches` on a source, and calls `visit_line` for each of its lines with pixels.
+Status search_source(const GranuleSeries& series, std::size_t source_index,
+                     std::span<LineSearch> searches,
+                     const std::function<void(const LineSummary&)>& visit_line) {
   NEARCUT_ASSIGN_OR_RETURN(const Granule granule, open_granule(series, source_index));
   PixelObserver observer{.visit_pixels = [&](std::int64_t, std::span<const LocatedPixel> pixels) {
+    Interval time;
+    for (const LocatedPixel& pixel : pixels) {
+      time.include_value(pixel.time);
+    }
     for (LineSearch& search : searches) {
-      search.add_pixels(pixels);
+      search.add_pixels(pixels, time);
     }
   }};
-  IndexRange lines;
-  const auto visit_line = [&](std::int64_t line_index, const ScanLine& line) {
-    lines = {lines.empty() ? line_index : lines.begin, line_index + 1};
+  const auto add_line = [&](const LineSummary& line) {
+    visit_line(line);
     for (LineSearch& search : searches) {
-      search.add_line(line_index, line);
+      search.add_line(line.index, line.pixels);
     }
   };
   PageReader reader(series.dataset);
-  NEARCUT_RETURN_IF_ERROR(
-      visit_scan_lines(granule, series.dataset.layout, kAllScanLines, reader, observer, visit_line,
-                       [](const GranulePage&) { return Status(); })
-          .map_error(std::bind_front(add_source_path, series.sources[source_index].file)));
-  return lines;
+  return visit_scan_lines(granule, series.dataset.layout, kAllScanLines, reader, observer, add_line,
+                          [](const GranulePage&) { return Status(); })
+      .map_error(std::bind_front(add_source_path, series.sources[source_index].file));
+}
+
+void append_line(std::int64_t line_index, IndexRange& lines) {
+  lines = {lines.empty() ? line_index : lines.begin, line_index + 1};
 }
 
 /// An edge line of a neighbour that a source may have.
@@ -38,6 +44,8 @@ struct NeighbourEdge {
   std::size_t edge = 0;
   /// Neither granule has times of pixels.
   bool ignores_time = false;
+  /// Contains the lines of the source that lie outside the neighbour's time.
+  IndexRange other_lines;
 
   [[nodiscard]] const ScanLine& get_line() const { return entry->granule->edge_lines[edge]; }
 };
@@ -95,9 +103,10 @@ bool may_share_inner_pixels(const GranuleIndex::Entry& source,
   const GranuleIdentity& other = *neighbour.granule;
   const Interval time = get_inner_time(granule);
   const Interval other_time = get_inner_time(other);
-  // Cuts of the same lines that overlap would share an end.
+  // Cuts of the same lines that overlap would share an end. Several lines may have the same time.
   const bool have_same_lines = std::abs(time.min - other_time.min) <= kLineTimeTolerance &&
-                               std::abs(time.max - other_time.max) <= kLineTimeTolerance;
+                               std::abs(time.max - other_time.max) <= kLineTimeTolerance &&
+                               (granule.line_count >= other.line_count || is_track(granule));
   if (have_same_lines || !may_share_origin(granule, other) ||
       std::min(time.max, other_time.max) - std::max(time.min, other_time.min) <=
           kLineTimeTolerance) {
@@ -136,15 +145,26 @@ Result<GranuleIdentity> exclude_repeated_lines(
     const GranuleSeries& series, const GranuleIndex::Entry& source,
     std::span<const GranuleIndex::Entry* const> neighbours, CoincidenceRule rule) {
   const GranuleIdentity& granule = *source.granule;
-  const std::vector<NeighbourEdge> edges = list_neighbour_edges(granule, neighbours, rule);
+  std::vector<NeighbourEdge> edges = list_neighbour_edges(granule, neighbours, rule);
   std::vector<LineSearch> searches;
   searches.reserve(edges.size());
   for (const NeighbourEdge& edge : edges) {
     searches.emplace_back(edge.get_line(), edge.ignores_time);
   }
-  NEARCUT_ASSIGN_OR_RETURN(
-      const IndexRange lines,
-      edges.empty() ? IndexRange() : search_source(series, source.indices.front(), searches));
+  IndexRange lines;
+  OuterLines outer_lines;
+  const auto visit_line = [&](const LineSummary& line) {
+    append_line(line.index, lines);
+    outer_lines.add_line(line);
+    for (NeighbourEdge& edge : edges) {
+      if (!edge.ignores_time && !is_line_within(line.pixels, edge.entry->time)) {
+        append_line(line.index, edge.other_lines);
+      }
+    }
+  };
+  if (!edges.empty()) {
+    NEARCUT_RETURN_IF_ERROR(search_source(series, source.indices.front(), searches, visit_line));
+  }
   const std::string& path = series.sources[source.indices.front()].file.path;
   GranuleIdentity result = granule;
   // For each neighbour that may share pixels, whether those are all omitted.
@@ -178,8 +198,22 @@ Result<GranuleIdentity> exclude_repeated_lines(
       return make_coincidence_error(path, granule, other, "scan lines");
     }
     const IndexRange remaining = intersect_ranges(result.stored_lines, rest);
-    const bool is_omitted = (edge.ignores_time || is_line_within(outer_line, edge.entry->time)) &&
-                            !intersect_ranges(remaining, lines).empty();
+    bool is_omitted = intersect_ranges(edge.other_lines, rest).size() == edge.other_lines.size() &&
+                      !intersect_ranges(remaining, lines).empty();
+    if (is_omitted && rule != CoincidenceRule::repeated) {
+      is_omitted = outer_lines.are_stored_in(other, edge.edge, *line_index,
+                                             searches[index].has_shared_pixel());
+      if (!is_omitted && rule == CoincidenceRule::refuse) {
+        return make_error(
+            ErrorCode::invalid_argument,
+            "'{}' overlaps the granule '{}', which may lack some of its pixels there: "
+            "their scan lines differ, or they share over {}; pass disjoint "
+            "granules, --coincident-pixels repeated to keep only the pixels of that "
+            "granule in the overlap, or --coincident-pixels distinct to count all "
+            "pixels of both",
+            path, other.name, kMaxOuterLineCount);
+      }
+    }
     resolutions.try_emplace(edge.entry, true).first->second &= is_omitted;
     if (is_omitted && std::exchange(result.stored_lines, remaining) != remaining) {
       result.adjacent_lines[get_opposite_edge(edge.edge)] = edge.get_line();
@@ -218,7 +252,8 @@ Status check_shared_lines_kept(const GranuleSeries& series,
       bool is_kept = false;
       for (const std::size_t source_index : source_indices) {
         LineSearch search(neighbour->granule->adjacent_lines[edge], has_one_time(holder));
-        NEARCUT_RETURN_IF_ERROR(search_source(series, source_index, {&search, 1}));
+        NEARCUT_RETURN_IF_ERROR(
+            search_source(series, source_index, {&search, 1}, [](const LineSummary&) {}));
         is_kept |= search.find_line(LineCorrection::position_and_time).has_value();
       }
       if (!is_kept) {

@@ -1,5 +1,6 @@
 #include "sources/swath/scan_lines.h"
 
+#include <bit>
 #include <map>
 #include <numbers>
 
@@ -40,21 +41,26 @@ Interval compute_distances(const ScanLine& left, const ScanLine& right) {
 
 Status visit_scan_lines(const Granule& granule, const SegmentLayout& layout, IndexRange lines,
                         PageReader& reader, PixelObserver& observer,
-                        const std::function<void(std::int64_t, const ScanLine&)>& visit_line,
+                        const std::function<void(const LineSummary&)>& visit_line,
                         const std::function<Status(GranulePage)>& visit_page) {
   const std::int64_t width = layout.segment_shape.lon;
   const bool has_split_lines = !granule.is_track() && granule.column_count > width;
-  std::map<std::int64_t, ScanLine> split_lines;
+  std::map<std::int64_t, LineSummary> split_lines;
   const auto visit_pixels = observer.visit_pixels;
   observer.visit_pixels = [&](std::int64_t line_index, std::span<const LocatedPixel> pixels) {
     if (visit_pixels) {
       visit_pixels(line_index, pixels);
     }
-    const ScanLine line{pixels.front(), pixels[pixels.size() / 2], pixels.back()};
-    if (has_split_lines) {
-      split_lines.try_emplace(line_index, line).first->second.back() = line.back();
-    } else {
-      visit_line(line_index, line);
+    LineSummary start{line_index, {pixels.front(), pixels[pixels.size() / 2]}};
+    LineSummary& line =
+        has_split_lines ? split_lines.try_emplace(line_index, start).first->second : start;
+    line.pixels.back() = pixels.back();
+    line.pixel_count += std::ssize(pixels);
+    for (const LocatedPixel& pixel : pixels) {
+      line.lat_checksum += std::bit_cast<std::uint64_t>(pixel.lat);
+    }
+    if (!has_split_lines) {
+      visit_line(line);
     }
   };
   const auto visit_pages = [&]() -> Status {
@@ -63,7 +69,7 @@ Status visit_scan_lines(const Granule& granule, const SegmentLayout& layout, Ind
                                reader.open_page(granule, origin, lines, observer));
       if (origin.column + width >= granule.column_count) {
         for (const auto& [line_index, line] : std::exchange(split_lines, {})) {
-          visit_line(line_index, line);
+          visit_line(line);
         }
       }
       if (!page.footprints.empty()) {
@@ -88,8 +94,11 @@ double compute_time_difference(const ScanLine& left, const ScanLine& right) {
                   std::abs(left.back().time - right.back().time));
 }
 
-void LineSearch::add_pixels(std::span<const LocatedPixel> pixels) {
+void LineSearch::add_pixels(std::span<const LocatedPixel> pixels, const Interval& time) {
   for (const LocatedPixel& expected : target_) {
+    if (!time.overlaps({expected.time - kEqualSeconds, expected.time + kEqualSeconds})) {
+      continue;
+    }
     has_shared_pixel_ |= std::ranges::any_of(pixels, [&](const LocatedPixel& pixel) {
       return std::abs(pixel.lat - expected.lat) <= kEqualDegrees &&
              std::abs(pixel.time - expected.time) <= kEqualSeconds &&

@@ -12,13 +12,20 @@ namespace nearcut {
 /// Two files may round the time of one scan line to different seconds.
 inline constexpr double kLineTimeTolerance = 1.001;
 
+struct LineSummary {
+  std::int64_t index = 0;
+  ScanLine pixels;
+  std::int64_t pixel_count = 0;
+  /// The sum of the bit patterns of all latitudes.
+  std::uint64_t lat_checksum = 0;
+};
+
 /// Opens the pages of `granule` in order. Calls `visit_line` for those of `lines` that have pixels,
 /// in order, and `visit_page` for each page with pixels while `reader` has it open.
-[[nodiscard]] Status visit_scan_lines(
-    const Granule& granule, const SegmentLayout& layout, IndexRange lines, PageReader& reader,
-    PixelObserver& observer,
-    const std::function<void(std::int64_t line_index, const ScanLine&)>& visit_line,
-    const std::function<Status(GranulePage)>& visit_page);
+[[nodiscard]] Status visit_scan_lines(const Granule& granule, const SegmentLayout& layout,
+                                      IndexRange lines, PageReader& reader, PixelObserver& observer,
+                                      const std::function<void(const LineSummary&)>& visit_line,
+                                      const std::function<Status(GranulePage)>& visit_page);
 
 [[nodiscard]] inline bool is_single_pixel(const ScanLine& line) {
   return line.front() == line.back();
@@ -48,7 +55,8 @@ class LineSearch {
   LineSearch(const ScanLine& target, bool ignores_time)
       : target_(target), ignores_time_(ignores_time) {}
 
-  void add_pixels(std::span<const LocatedPixel> pixels);
+  /// `time` contains the times of `pixels`.
+  void add_pixels(std::span<const LocatedPixel> pixels, const Interval& time);
   /// The lines must be added in order.
   void add_line(std::int64_t line_index, const ScanLine& line);
 
