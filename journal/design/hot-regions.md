@@ -30,7 +30,7 @@ again, so no rule for moving tasks can gain much. The 2.9 s that `placement: com
 
 ## What would work
 
-The input must leave the replicas once per helper and not once per task: a copy of the hot shards, or the cached output
+The input must leave the replicas once per idle node and not once per task: a copy of the hot shards, or the cached output
 of the chain's prefix. The tasks that start together in the first shared scans would also have to be divided, since they alone
 accounted for about 4 s of 6.
 

@@ -7,7 +7,7 @@ namespace nearcut {
 Parameter make_segment_shape_option() {
   return {.name = "--segment-shape",
           .help =
-              "Cells per segment along each axis (default: about 64 MB per segment); for a swath, "
+              "Cells per segment along each axis (default: chosen from the grid); for a swath, "
               "pages and degrees",
           .value_name = "TIME,LAT,LON"};
 }
