@@ -104,12 +104,13 @@ def write_hourly_file(path, hours):
 
 
 @contextlib.contextmanager
-def start_request(gateway, method, path, body=None, timeout_seconds=30):
+def start_request(gateway, method, path, body=None, timeout_seconds=30, headers=None):
     """Yields the connection after sending the request. Its socket has `timeout_seconds`."""
     connection = http.client.HTTPConnection(urlsplit(gateway.url).netloc, timeout=timeout_seconds)
     with contextlib.closing(connection):
         encoded = body if body is None or isinstance(body, bytes) else json.dumps(body)
-        connection.request(method, path, encoded, {"Authorization": f"Bearer {gateway.token}"})
+        authorization = {"Authorization": f"Bearer {gateway.token}"}
+        connection.request(method, path, encoded, authorization | (headers or {}))
         yield connection
 
 

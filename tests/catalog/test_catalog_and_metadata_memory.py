@@ -54,10 +54,12 @@ def send_concurrent_requests(
     barrier = threading.Barrier(len(paths))
 
     def send_request(path):
+        # A write without a token gets 503 if it has waited in the gateway for 1 s.
+        headers = None if method == "GET" else gateway.fetch_write_headers()
         barrier.wait()
         while True:
             start_time = time.monotonic()
-            with start_request(gateway, method, path, body, timeout_seconds=120) as connection:
+            with start_request(gateway, method, path, body, 120, headers) as connection:
                 response = connection.getresponse()
                 response.read()
             if response.status != 503 or time.monotonic() - start_time < queue_timeout_seconds:
