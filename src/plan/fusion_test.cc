@@ -319,6 +319,21 @@ TEST_F(FusionTest, AMemberBorrowsFromALaterOneIfTheFirstHasTooFewLayers) {
             run_scan({upper, both}).shared.read_bytes);
 }
 
+TEST_F(FusionTest, AMemberThatNeedsBothLayersReadsForTheOthers) {
+  load_dataset({1, 10, 240});
+  const auto plan_mean = [&](std::string_view keep) {
+    return plan_chain(keep, std::string(kRegrid).append(kMean),
+                      R"("lat": [24, 42], "lon": [-90, 90])");
+  };
+  const auto upper = plan_mean("quality_level >= 4");
+  const auto best = plan_mean("quality_level == 5");
+  const auto both = plan_mean("quality_level >= 2");
+
+  // The layers that a member needs are unknown until it has read its first row of chunks.
+  EXPECT_LT(run_scan({upper, best, both}).shared.read_bytes,
+            run_scan({both}).shared.read_bytes + run_scan({upper, best}).shared.read_bytes / 2);
+}
+
 TEST_F(FusionTest, SpatialReducerThatIsNotTheMergeStageKeepsItsOrderOfSums) {
   load_dataset({1, 60, 240});
   QueryPlan plan = *plan_chain("quality_level >= 2", R"({"name": "regrid", "resolution": 2},

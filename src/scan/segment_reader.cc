@@ -525,6 +525,10 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
         } else if (const std::optional<EncodedChunk> chunk =
                        slot.find_encoded_chunk(cells, statistics_)) {
           visited_chunks_[shard_index] = *chunk;
+          if (member_ != nullptr && slot.is_compressed() && slot.get_layers() &&
+              slot.get_scope() == ChunkScope::complete) {
+            member_->set_needs_both_layers();
+          }
         } else {
           NEARCUT_RETURN_IF_ERROR(crop_chunk(slot, shard_index, cells, cropped_offset));
         }

@@ -36,8 +36,9 @@ void SharedScan::run_members() {
     // Ties go to the first member, so the same memory receives the chunks of each position.
     const auto next = std::ranges::min_element(members_, [](const auto& left, const auto& right) {
       return std::tuple(right->is_cancelled(), left->position_, right->needs_frames_,
-                        right->priority_) < std::tuple(left->is_cancelled(), right->position_,
-                                                       left->needs_frames_, left->priority_);
+                        right->needs_both_layers_, right->priority_) <
+             std::tuple(left->is_cancelled(), right->position_, left->needs_frames_,
+                        left->needs_both_layers_, left->priority_);
     });
     ScanMember& member = **next;
     member.resume_work(options_.read_cpu_clock);

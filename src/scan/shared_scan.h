@@ -124,6 +124,9 @@ class ScanMember final : private BlockingObserver {
   /// Declares that this member calls RegionReader::visit_chunks(), for which it can borrow only
   /// frames. It then runs before the members that decode, which can borrow both forms.
   void set_needs_frames() { needs_frames_ = true; }
+  /// Declares that this member needs the frames of both layers. It then runs before the members
+  /// that need only the upper one, which can borrow from it, whereas it cannot borrow from them.
+  void set_needs_both_layers() { needs_both_layers_ = true; }
 
   /// The streams of `prefix`, which may be null, are closed before this member is detached.
   void set_open_prefix(SharedPrefix* prefix) { open_prefix_ = prefix; }
@@ -186,6 +189,7 @@ class ScanMember final : private BlockingObserver {
   ScanPosition position_;
   Priority priority_;
   bool needs_frames_ = false;
+  bool needs_both_layers_ = false;
   std::uint64_t chunk_bytes_ = 0;
   std::uint64_t selected_bytes_ = 0;
   std::uint64_t skipped_bytes_ = 0;
