@@ -189,6 +189,7 @@
 - [A saved result could replace ingested data](saved-over-ingested.md)
 - [A series with a time zone was shifted by one period](series-time-zone.md)
 - [zarr-python 2 read another version's chunks, and uninitialized memory](short-blosc-chunk.md)
+- [Overlapping main jobs are slower than in 0.2.0](slower-overlapping-jobs.md)
 - [SM1: undoing the restore of an old backup lost data](sm1-restore-expires-needed-version.md)
 - [SM2: one failed directory listing failed an append](sm2-directory-read-error.md)
 - [SM3: the restore of an old backup deleted a shard of the current catalog](sm3-copy-of-discarded-fork.md)

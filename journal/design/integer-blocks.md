@@ -109,7 +109,7 @@ chunks in turn. The read-ahead buffer and the accumulators would then stay in th
 | Not built | Reason |
 |---|---|
 | Fused masks on bit flags | With two layers and float64 sums, the fused path has 0.89 of 0.2.0 and the general path 0.84 to 0.92. The flags would be decoded either way. |
-| One unpacked band for all members of a scan | Unpacking is 13% of the mixed load, which now runs at 0.91. |
+| One unpacked band for all members of a scan | Unpacking is 13% of the mixed load, which now runs at 0.91. Loads with more masks of other levels [lose more](../bugs/slower-overlapping-jobs.md). |
 | Less storage | The 6 and 11% are mostly the upper bitmap, which [a shard needs to decode alone](shard-format-3.md#layers). |
 | Less parity for small shards | Surviving the loss of two adjacent sectors takes three, whatever the code. |
 
