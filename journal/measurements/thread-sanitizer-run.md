@@ -13,7 +13,7 @@ about an hour with 10 workers on such a machine.
 | 16 files, 9 workers | e8f04e21, then aeaf7dfa | 100 to 210 | 17 min | 325 passed. 4 failed because the binary was relinked during the run. | 851 in 16 processes, all of the HTTP session |
 | ctest | aeaf7dfa | 120 to 210 | 46 min | 96 of 96 shards | 0 |
 | The suite's first part, 10 workers | f88c0886 | 120 to 210 | 20 min, then stopped | 371 passed, none failed | 0 |
-| Scheduling, storage and 40 other files, 10 workers | 032ed10b | 130 to 210 | 29 min, then stopped | 811 passed, 4 failed | 2, of `unshare_block` |
+| Most of `scheduling` and `storage`, and 43 other files, 10 workers | 032ed10b | 130 to 210 | 29 min, then stopped | 811 passed, 4 failed | 2, of `unshare_block` |
 | `./run tsan -n 10` | 4ca6c011 | 160 to 330 | 9 min of ctest and 18 min of pytest, then stopped | 92 of 92 shards. 165 passed, 1 failed, and 51 failed in their fixture. | 0 |
 | The repaired tests, alone | The binary of 4ca6c011, the tests of bdb62a7b | 110 to 130 | 3 min | 5 passed | 0 |
 
