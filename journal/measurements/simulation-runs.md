@@ -43,3 +43,34 @@ entering a mount namespace leaves a `chroot`. With `pivot_root` instead, their f
 No run of 100,000 seeds was completed. 3,000 seeds at 96d19c7 had no violation, and 12,773 at 5d03226 had one,
 [SM3](../bugs/sm3-copy-of-discarded-fork.md).
 20,082 further seeds at 7a078fc had three, [SM4](../bugs/sm4-unexplained-seeds.md).
+
+## Version 0.3.0
+
+**The cluster simulation missed its target of 100,000 seeds.** A seed costs about 0.85 CPU seconds, or 0.55 with the tunables below. The seeds ran at idle
+priority beside sanitizer runs, at a load average of 60 to 440 on 32 cores, and got one or two cores. They ran in chunks of 25, every tenth with `--bursts`.
+
+| Commit | Seeds, about | Without `--bursts` | With | Violations |
+|---|---|---|---|---|
+| e8f04e21 | 0 to 3,600 | 3,275 | 350 | None |
+| 69a81c75 | 3,600 to 5,200 | 1,450 | 150 | None |
+| 320e738b | 5,200 to 5,700 | 369 | 48 | None |
+
+No query was refused with an unexplained full queue, as one was in [seed 1206 of 83bc39d](../design/replica-pools.md#simulation). That seed was not replayed, and its cause remains unknown.
+The check counts only the calls of clients that still wait, so the requests of departed clients may have filled the queue.
+
+The simulation of the schedulers ran seeds 0 to 99,999 at e8f04e21 without a violation, at 6 ms each. They had 74,202 hedged tasks, 258,408 retried ones,
+and 141,599 restored partials.
+
+### The cost of a seed
+
+The profile is flat. `malloc` and `free` take 16%, the JSON of etcd's protocol a little more, and the simulator's own scheduler under 10%.
+These are the CPU seconds of eight seeds, in two rounds on the loaded machine:
+
+| `GLIBC_TUNABLES`, each with the prefix `glibc.malloc.` | Seconds |
+|---|---|
+| None | 8.0, 10.3 |
+| **`tcache_count=4000`, `mxfast=0`** | 4.7, 6.5 |
+| Huge pages, and no trimming | 5.9, 7.9 |
+| Both | 5.8, 6.5 |
+
+All but the first 700 seeds ran with the second row. The heap's layout changed the trace of two of the eight seeds, so a replay needs the same tunables.
