@@ -20,6 +20,8 @@ COORDINATES = np.arange(20.0)
 DAYS_PER_YEAR = 365
 MAX_INITIAL_INGEST_COUNT = 30
 TIMED_CORRECTION_COUNT = 9
+# Ingest refuses a step between daily ones unless the values are instantaneous.
+ATTRIBUTES = {"cell_methods": "time: point"}
 
 
 def ingest_days(
@@ -29,9 +31,10 @@ def ingest_days(
     wall and CPU seconds of the command."""
     options = ["--update"] if error else ["--append"] if days[0] else []
     values = np.repeat((days + (error or 0)).astype(np.float32), COORDINATES.size**2)
+    variables = {"day": (values, ATTRIBUTES)}
     with tempfile.TemporaryDirectory(prefix="nearcut-") as directory:
         path = write_source_file(
-            Path(directory, "days.nc"), {"day": (values, {})}, COORDINATES, COORDINATES, days
+            Path(directory, "days.nc"), variables, COORDINATES, COORDINATES, days
         )
         start = get_clock_seconds(cluster)
         cluster.run("ingest", name, path, *options)
