@@ -110,6 +110,8 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [The final independent check](measurements/final-check.md)
 - [Trying the manual as a new user](measurements/first-use.md)
 - [Release 0.3.0 on 400 machines](measurements/full-size-0.3.0.md)
+- [Release 0.3.0 against 0.2.0 on one machine](measurements/release-0.3.0-benchmarks.md)
+- [Upgrades, packages and reproductions of 0.3.0](measurements/upgrade-and-packages.md)
 - [20 TB on 400 machines](measurements/full-size.md)
 - [Overload and faults with 104 to 240 nodes](measurements/overload-on-one-machine.md)
 - [Comparison with other tools](measurements/peer-comparison.md)

@@ -77,6 +77,18 @@ Both changes are kept, and the results had equal bits. The figures are medians o
 **The first is a trade-off:** on a saturated machine it only costs. It changes no other plan of the small studies. With a limit of 4 tasks, the heatwaves had 8 tasks and took 0.8 CPU seconds.
 It divides no time window, because that would change the bits of a registered reducer.
 
+Commit 7e5399f1 then alternated three times with a build that reverts both changes, on 7 cores of [a 32-core machine that ran three other benchmarks](release-0.3.0-benchmarks.md#method), with seeds 8201 to 8203.
+The host withheld most of the CPU time during the run in parentheses.
+
+| Study | Seconds before | After | CPU seconds before | After |
+|---|---|---|---|---|
+| Small `nino_regression` | 0.46, 0.38, 0.38 | 0.22, 0.21, 0.22 | 0.51, 0.37, 0.40 | **0.76, 0.63, 0.87** |
+| Small heatwave intensity | 0.27, 0.19, 0.17 | 0.17, 0.17, 0.17 | 0.55, 0.45, 0.32 | **0.66, 0.54, 0.60** |
+| Small `nearest_matchups` | 0.093, 0.111, 0.096 | 0.089, 0.094, 0.105 | 0.15, 0.15, 0.12 | 0.13, 0.18, 0.10 |
+| Large `nearest_matchups` | 0.68, 0.63, 0.70 | 0.64, 0.67, (1.39) | 2.01, 1.71, 1.98 | 1.83, 1.73, (3.08) |
+
+604aa301 makes the regression 1.7 times as fast for 1.9 times the CPU time. Its gain for the heatwaves, and that of f88c0886, are within the range of the runs before.
+
 ## What stands in the way
 
 | Study | Measurement |
