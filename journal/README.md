@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one decision, measurement or bug, with the options that failed. An entry names files as they were
-when it was written. [status.md](status.md) lists the targets of the open issues.
+when it was written. [status.md](status.md) lists the targets of release 0.3. "The brief" is the project's statement of goals, and its
+query is the monthly means of 20 TB at 0.04 degrees, which have 55 GB.
 
 ## Design
 
@@ -110,9 +111,8 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [The final independent check](measurements/final-check.md)
 - [Trying the manual as a new user](measurements/first-use.md)
 - [Release 0.3.0 on 400 machines](measurements/full-size-0.3.0.md)
-- [Release 0.3.0 against 0.2.0 on one machine](measurements/release-0.3.0-benchmarks.md)
-- [Upgrades, packages and reproductions of 0.3.0](measurements/upgrade-and-packages.md)
 - [20 TB on 400 machines](measurements/full-size.md)
+- [The features of 0.3 through each interface](measurements/new-features-by-interface.md)
 - [Overload and faults with 104 to 240 nodes](measurements/overload-on-one-machine.md)
 - [Comparison with other tools](measurements/peer-comparison.md)
 - [Forms of the main job](measurements/query-shapes.md)
@@ -120,6 +120,7 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [Detailed benchmarks of release 0.1.0](measurements/release-0.1.0-benchmarks.md)
 - [Runs of release 0.1.0](measurements/release-0.1.0-runs.md)
 - [Large clusters with release 0.1.0](measurements/release-0.1.0-scale-runs.md)
+- [Release 0.3.0 against 0.2.0 on one machine](measurements/release-0.3.0-benchmarks.md)
 - [A rack's repair and 40 jobs on 60 machines](measurements/repair-on-60-machines.md)
 - [The independent check of corrections, format 2 and disk faults](measurements/round-2-check.md)
 - [Sanitizers and fuzzers](measurements/sanitizers.md)
@@ -130,6 +131,8 @@ when it was written. [status.md](status.md) lists the targets of the open issues
 - [The start and the tail of a query over many nodes](measurements/start-and-tail.md)
 - [Review of the tests that changed with reuse, detached jobs and replica pools](measurements/test-review-of-reuse-jobs-and-pools.md)
 - [Review of the tests that changed with studies, grids and swaths](measurements/test-review-of-studies-and-grids.md)
+- [ThreadSanitizer on 0.3.0](measurements/thread-sanitizer-run.md)
+- [Upgrades, packages and reproductions of 0.3.0](measurements/upgrade-and-packages.md)
 
 ## Bugs
 
