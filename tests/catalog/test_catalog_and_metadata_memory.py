@@ -52,10 +52,10 @@ def send_concurrent_requests(
     A request is repeated if it gets 503 after a wait of `queue_timeout_seconds`.
     """
     barrier = threading.Barrier(len(paths))
+    # A write without a token gets 503 if it has waited in the gateway for 1 s.
+    all_headers = [None if method == "GET" else gateway.fetch_write_headers() for _ in paths]
 
-    def send_request(path):
-        # A write without a token gets 503 if it has waited in the gateway for 1 s.
-        headers = None if method == "GET" else gateway.fetch_write_headers()
+    def send_request(path, headers):
         barrier.wait()
         while True:
             start_time = time.monotonic()
@@ -66,7 +66,7 @@ def send_concurrent_requests(
                 return response.status
 
     with ThreadPoolExecutor(len(paths)) as executor:
-        return set(executor.map(send_request, paths))
+        return set(executor.map(send_request, paths, all_headers))
 
 
 @pytest.fixture(scope="module")
