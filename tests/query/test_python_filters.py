@@ -269,19 +269,23 @@ def test_integer_of_a_missing_value_is_missing(source):
 def test_missing_value_in_an_integer_array_is_missing(source):
     @nearcut.define_filter(along="time", outputs=["integers"])
     def store_mean(sst, index=0):
-        floats, integers, items = np.zeros(1), np.zeros(2, np.int64), []
+        floats, integers, items = np.zeros(1), np.zeros(4, np.int64), []
         floats[0] = np.nanmean(sst)
         items.append(0.0)
         items[0] = floats[0]
         if index == 0:
             integers[0] = items[0]
-        else:
+        elif index == 1:
             integers[index] += items[0]
+        elif index == 2:
+            integers.flat[index] = items[0]
+        else:
+            integers.fill(items[0])
         return integers[index]
 
     means = source.select().astype("float64").reduce_time().to_xarray().sst_mean
     assert means.isnull().any()
-    for index in (0, 1):
+    for index in range(4):
         result = source.select().apply(store_mean, index=index).to_xarray()
         np.testing.assert_array_equal(result.integers, np.floor(means))
 

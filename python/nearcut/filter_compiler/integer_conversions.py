@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numba import types
 from numba.core import errors, ir
+from numba.core.ir_utils import get_definition, guard
 from numba.core.rewrites import Rewrite, register_rewrite
 from numba.extending import overload
 
@@ -42,7 +43,8 @@ def require_storable(container: Any, value: Any) -> Any:
 
 @overload(require_storable, jit_options=NO_WRAPPERS)
 def implement_require_storable(container, value):  # type: ignore[no-untyped-def]
-    if isinstance(container, types.Array) and isinstance(container.dtype, types.Integer):
+    array = container.array_type if isinstance(container, types.NumpyFlatType) else container
+    if isinstance(array, types.Array) and isinstance(array.dtype, types.Integer):
         return lambda container, value: require_finite(value)
     return lambda container, value: value
 
@@ -57,6 +59,13 @@ def is_conversion(function_ir: Any, call: Any) -> bool:
     )
 
 
+def find_filled_container(function_ir: Any, call: Any) -> Any:
+    """Returns the variable `x` if `call` is `x.fill(...)`, else None."""
+    callee = guard(get_definition, function_ir, call.func)
+    is_fill = isinstance(callee, ir.Expr) and callee.op == "getattr" and callee.attr == "fill"
+    return callee.value if is_fill else None
+
+
 def needs_check(function_ir: Any, statement: Any) -> bool:
     if isinstance(statement, ir.SetItem | ir.StaticSetItem):
         return not statement.value.name.startswith(CHECKED_PREFIX)
@@ -67,7 +76,7 @@ def needs_check(function_ir: Any, statement: Any) -> bool:
         and len(call.args) == 1
         and not call.kws
         and not call.args[0].name.startswith(CHECKED_PREFIX)
-        and is_conversion(function_ir, call)
+        and (is_conversion(function_ir, call) or bool(find_filled_container(function_ir, call)))
     )
 
 
@@ -96,7 +105,12 @@ class ConversionRewrite(Rewrite):  # type: ignore[misc]
             if needs_check(self.function_ir, statement):
                 if isinstance(statement, ir.Assign):
                     call = statement.value
-                    call.args = [append_check(require_finite, call.args, statement.loc)]
+                    container = find_filled_container(self.function_ir, call)
+                    call.args = [
+                        append_check(require_storable, [container, *call.args], statement.loc)
+                        if container
+                        else append_check(require_finite, call.args, statement.loc)
+                    ]
                 else:
                     arguments = [statement.target, statement.value]
                     statement.value = append_check(require_storable, arguments, statement.loc)
