@@ -131,6 +131,7 @@ query is the monthly means of 20 TB at 0.04 degrees, which have 55 GB.
 - [The start and the tail of a query over many nodes](measurements/start-and-tail.md)
 - [Review of the tests that changed with reuse, detached jobs and replica pools](measurements/test-review-of-reuse-jobs-and-pools.md)
 - [Review of the tests that changed with studies, grids and swaths](measurements/test-review-of-studies-and-grids.md)
+- [Review of the tests that changed before release 0.3.0](measurements/test-review-of-the-release.md)
 - [ThreadSanitizer on 0.3.0](measurements/thread-sanitizer-run.md)
 - [Upgrades, packages and reproductions of 0.3.0](measurements/upgrade-and-packages.md)
 
