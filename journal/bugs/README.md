@@ -194,6 +194,7 @@
 - [SM2: one failed directory listing failed an append](sm2-directory-read-error.md)
 - [SM3: the restore of an old backup deleted a shard of the current catalog](sm3-copy-of-discarded-fork.md)
 - [SM4: three simulation seeds had violations](sm4-unexplained-seeds.md)
+- [A small query repeated finished tasks after the loss of its gateway](small-query-retained-partials.md)
 - [SP1: a stored correction misread a later file of another encoding](sp1-stored-corrections.md)
 - [SP2: a float64 file took the decimal rule from float32 steps](sp2-widened-float32.md)
 - [SP3: an append unpacked its steps beside stored ones that were not](sp3-unapplied-slope.md)

@@ -376,6 +376,30 @@ TEST(SchedulerTest, ResumesSmallQueryWithoutContactingEveryNode) {
   EXPECT_LE(world.nodes.back()->figures.peer_count, 2U);
 }
 
+TEST(SchedulerTest, SmallQueryKeepsItsFinishedWorkAfterALateLossOfItsGateway) {
+  // Each storage node runs 32 tasks in about 350 ms, and the gateway combines their partials.
+  const JobShape job{.is_small = true,
+                     .tasks_per_segment = 128,
+                     .task_input_bytes = 100'000,
+                     .partial_bytes = 4 * kKibibyte};
+  const double stored_bytes = job.get_input_bytes() * job.stages.front().input_bytes;
+  ClusterShape shape{.storage_thread_count = 1, .disk_bytes_per_second = stored_bytes / 4};
+  shape.options.tuning.max_gateway_partial_bytes = 64 * kMebibyte;
+  World world(shape, kSeed);
+  world.add_client(job);
+  world.events.schedule_at(
+      300ms, [&] { inject_fault(world, Fault::kill, *world.nodes[shape.storage_node_count]); });
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  double read_bytes = 0;
+  for (const std::unique_ptr<Node>& node : world.nodes) {
+    read_bytes += node->disk.total_bytes;
+  }
+  EXPECT_LE(read_bytes / stored_bytes, 1.1);
+}
+
 TEST(SchedulerTest, SlowCopyMergesFewerPartials) {
   World world({}, kSeed);
   Node& slow_node = *world.nodes.back();

@@ -8,7 +8,8 @@ namespace {
 using Owner = WorkerExecution::Owner;
 using Phase = WorkerExecution::Phase;
 
-/// Further partials would be those of short tasks, which the next checkpoint soon covers.
+/// Further partials would be those of short tasks, which the next checkpoint soon covers. A small
+/// job has no checkpoints, so only the checkpoint pool limits its partials.
 constexpr std::size_t kRetainedPartialsPerSlot = 4;
 
 /// Returns true for work that admission has not compared with this node's pool: a probe, or a
@@ -62,8 +63,9 @@ void ExecutionRunner::release_execution(WorkerJob& job, ExecutionId execution_id
     return;
   }
   if (SharedBlock partial = execution->take_partial();
-      partial && checkpoints_.count_own_partials(job) <
-                     kRetainedPartialsPerSlot * context_.options.work_slot_count) {
+      partial &&
+      (job.is_small() || checkpoints_.count_own_partials(job) <
+                             kRetainedPartialsPerSlot * context_.options.work_slot_count)) {
     save_partial(job, execution->get_subtree(), std::move(partial));
   }
   abandon_execution(*execution);
