@@ -63,7 +63,7 @@ and 141,599 restored partials.
 
 ### The cost of a seed
 
-The profile is flat. `malloc` and `free` take 16%, the JSON of etcd's protocol a little more, and the simulator's own scheduler under 10%.
+The profile is flat. `malloc` and `free` take 16%, JSON about as much, and the simulator's own scheduler under 10%.
 These are the CPU seconds of eight seeds, in two rounds on the loaded machine:
 
 | `GLIBC_TUNABLES`, each with the prefix `glibc.malloc.` | Seconds |
