@@ -30,7 +30,10 @@ WRITE_THREAD_COUNT = 8
 # Linux keeps threads that wake each other for short tasks on one processor.
 MIN_GROUP_BYTES = 2**22
 CHUNK_LOCK_COUNT = 256
-MIN_DIRECT_RESULT_BYTES = 2**27
+# A smaller result is written faster by the calling thread, through the page cache
+# (journal/bugs/medium-python-files.md).
+MIN_DIRECT_RESULT_BYTES = 2**30
+MIN_THREADED_RESULT_BYTES = 2**30
 MIN_DIRECT_WRITE_BYTES = 2**17
 PAGE_BYTES = 2**12
 HUGE_PAGE_BYTES = 2**21
@@ -156,7 +159,12 @@ class ChunkFiles:
         def write_group(group: list[ResultBuffer]) -> list[PartialPage]:
             return [page for buffer in group for page in self.write_buffer(buffer)]
 
-        for pages in map_in_threads(write_group, group_buffers(buffers), WRITE_THREAD_COUNT):
+        page_lists: Iterator[list[PartialPage]] = (
+            map_in_threads(write_group, group_buffers(buffers), WRITE_THREAD_COUNT)
+            if self.layout.description.result_bytes >= MIN_THREADED_RESULT_BYTES
+            else map(self.write_buffer, buffers)
+        )
+        for pages in page_lists:
             self.add_partial_pages(pages)
         self._write_partial_pages()
 

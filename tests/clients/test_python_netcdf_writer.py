@@ -49,6 +49,7 @@ def test_parallel_and_direct_writes_keep_all_values(
 ):
     for name in ("MIN_DIRECT_RESULT_BYTES", "MIN_GROUP_BYTES", "MAX_PARTIAL_PAGE_COUNT"):
         monkeypatch.setattr(chunk_files, name, 1)
+    monkeypatch.setattr(chunk_files, "MIN_THREADED_RESULT_BYTES", 0)
     monkeypatch.setattr(chunk_files, "MIN_DIRECT_WRITE_BYTES", chunk_files.PAGE_BYTES)
     query, path = client.dataset(tiled_dataset).select(**box), tmp_path / f"result.{extension}"
 
@@ -62,9 +63,10 @@ def test_parallel_and_direct_writes_keep_all_values(
 
 @pytest.fixture
 def parent_buffers(monkeypatch):
-    """Enables processes and direct writes, and lists the buffers that this process writes."""
+    """Enables processes, threads and direct writes. Lists the buffers that this process writes."""
     monkeypatch.setattr(partition_streams, "MIN_PROCESS_RESULT_BYTES", 0)
     monkeypatch.setattr(chunk_files, "MIN_DIRECT_RESULT_BYTES", 0)
+    monkeypatch.setattr(chunk_files, "MIN_THREADED_RESULT_BYTES", 0)
     buffers, write_buffer = [], chunk_files.ChunkFiles.write_buffer
 
     def record_buffer(files, buffer):
