@@ -128,6 +128,7 @@
 - [LQ3: one late quota response let a user exceed the limit of running queries](lq3-late-quota-response.md)
 - [LQ4: registered reducers are slow on small nodes (open)](lq4-filter-restarts.md)
 - [Maintenance suspended the repair of a substitute's lost files](maintenance-substitute.md)
+- [Python wrote files of 199 MB at half the rate of 0.2.0](medium-python-files.md)
 - [xarray read a missing `time_of_max` as 1970](missing-time-as-epoch.md)
 - [N1: `convert_units` took effect after a later `regrid`](n1-conversion-before-regrid.md)
 - [N2: the regrid of a constant exceeded it](n2-regrid-of-equal-floats.md)

@@ -109,6 +109,8 @@ On an idle machine, the new package's three runs exceeded a timeout of 100 s and
 The command line writes this Zarr store in 0.7 s, whereas Python first starts its processes, and keeps four for at least a second. Compression starts only after the transfer.
 Allocating NetCDF chunks with strided writes saved only 0.02 s of 0.06, and was not kept.
 
+Results below 1 GiB now use [neither threads nor direct writes](../bugs/medium-python-files.md).
+
 ## Not built
 
 - A result with one spatial tile has no partitions, so a long series of a small region still uses one connection and one coordinator.
