@@ -203,6 +203,36 @@ def test_repeated_samples_of_a_track_count_once(
     assert_binned(cluster.query(make_binning_query(dataset_name)), read_pixels([whole], ["sst"]))
 
 
+def make_ship_scans(seconds_per_line, degrees_per_line):
+    """Returns 200 scan lines of 20 pixels."""
+    rows, columns = np.mgrid[:200, :20]
+    dimensions = ("nj", "ni")
+    return xr.Dataset(
+        {
+            "lat": (dimensions, 10.3 + degrees_per_line * rows, {"units": "degrees_north"}),
+            "lon": (dimensions, 20.3 + 0.01 * columns, {"units": "degrees_east"}),
+            "time": ("nj", seconds_per_line * rows[:, 0], {"units": "seconds since 2020-01-01"}),
+            "sst": (dimensions, 280 + np.sqrt(rows + columns / 7)),
+        },
+        attrs={"platform": "Ship"},
+    )
+
+
+@pytest.mark.parametrize("is_reversed", [False, True], ids=["start", "end"])
+@pytest.mark.parametrize("repeated_count", [0, 15])
+@pytest.mark.parametrize("spacing", [(1.0, 0), (0.1, 0), (0.1, 5e-6)], ids=str)
+def test_scan_lines_of_an_instrument_at_rest_count_once(
+    cluster, dataset_name, tmp_path, spacing, repeated_count, is_reversed
+):
+    whole = make_ship_scans(*spacing)
+    parts = cut_lines(whole, (0, 100 + repeated_count), (100, 200))
+    *paths, whole_path = write_granule_files([*parts, whole], tmp_path)
+    first, second = paths[::-1] if is_reversed else paths
+    cluster.run("ingest", dataset_name, first)
+    cluster.run("ingest", dataset_name, second, "--append")
+    assert_swath_equals(cluster, dataset_name, [whole_path])
+
+
 def make_fleet_day(day):
     """Returns the hourly samples of five buoys, one buoy after another, with both midnights."""
     buoys, hours = (axis.ravel() for axis in np.mgrid[:5, 24 * day : 24 * day + 25])
@@ -311,3 +341,11 @@ def test_repeated_samples_within_two_fleet_files_are_refused(cluster, dataset_na
     first, second = write_granule_files(days, tmp_path)
     cluster.run("ingest", dataset_name, first)
     assert_ingest_refused(cluster, dataset_name, [second, "--append"], "pixels of the granule")
+
+
+@expect_bug("SW5: an update compares only the edge line", "committed")
+def test_update_with_a_gap_in_the_shared_lines_is_refused(cluster, dataset_name, tmp_path):
+    first, second = cut_lines(make_granule(FINE_SCANNER, 0), (0, 230), (200, 400))
+    paths = write_granule_files([first, second, first.isel(nj=np.r_[:210, 220:230])], tmp_path)
+    cluster.run("ingest", dataset_name, *paths[:2])
+    assert_ingest_refused(cluster, dataset_name, [paths[2], "--update"], "add the file of '1.nc'")

@@ -158,10 +158,12 @@ std::optional<std::int64_t> LineSearch::find_line(LineCorrection correction) con
           (offset.degrees <= kMaxTrackCorrectionDegrees || correction == LineCorrection::large)));
   } else {
     const double length = compute_distance(target_.front(), target_.back());
-    is_match =
-        has_equal_ends || (may_be_corrected && offset.degrees <= kMaxCorrectionShare * length &&
-                           (has_equal_time || correction != LineCorrection::position) &&
-                           (is_within_spacing || correction == LineCorrection::large));
+    // An instrument at rest has the same ends in all lines, so only their times differ.
+    const bool is_at_rest = spacing.degrees <= kEqualDegrees;
+    is_match = (has_equal_ends && (has_equal_time || !is_at_rest)) ||
+               (may_be_corrected && offset.degrees <= kMaxCorrectionShare * length &&
+                (has_equal_time || correction != LineCorrection::position) &&
+                (is_within_spacing || correction == LineCorrection::large));
   }
   return is_match ? std::optional(line_index) : std::nullopt;
 }
