@@ -10,6 +10,7 @@ The report counted the lost pixels as repeated ones.
 | Daily files of five buoys, one after another, with both midnights | The second day lost four of the five buoys | Every omitted line must lie within the neighbour's time, whatever the option |
 | A neighbour with absent lines, or with pixels without a time, in the overlap | The pixels that only the new file had were lost | The metadata have checksums of the 128 lines at each end. Unless they agree, ingest asks. |
 | A track at rest with a gap after its first sample | The gap widened the tolerance, so that sample was taken for the one before it | One line that is only similar proves nothing |
+| An instrument at rest, with at least one scan line per second | Up to a second of lines was lost at each boundary: 200 of 4,000 pixels | Lines that are at most 4e-5 degrees apart need equal times |
 | Overlapping cuts, one of which lacks a few lines of its first and last second | The shared columns counted twice | Cuts have the same lines only if the new one has no fewer |
 
 Each line has one byte for its latitudes and one for its time after the edge line. Both cover its pixel count and all lines nearer to the edge. The first is compared if
@@ -25,6 +26,10 @@ the edge lines have equal latitudes, the second after a correction of the positi
 **Cost.** 520 bytes of metadata per page. An overlap of over 128 lines needs `--coincident-pixels repeated`.
 
 **Open.** Tracks, and swaths without a `platform`, count a shared pixel twice if neither an edge line nor the 32 sampled cells show it. Footprints cannot decide there:
-those of two unnamed satellites, or of a fleet, overlap all the time.
+those of two unnamed satellites, or of a fleet, overlap all the time. `--update` accepts a replacement that has the edge line but a gap before it, although the neighbour's file has those pixels.
 
-**Tests.** In `tests/swath/test_repeated_pixels.py`, from `test_one_repeated_sample_does_not_drop_other_buoys` on. Two of them are expected failures.
+**Second review.** Another independent tester (model) compared pixel counts and sums with NumPy, in both ingest orders, for fleets, instruments at rest, edge lines without positions and
+granules of 30 lines, and also tried `--skip-existing`, `--update`, `--part` and an append after `remove-steps`. It found the instrument at rest, the gap in an update, and a fleet's
+four samples that counted twice because the stored file began with another buoy; the other cases were exact or refused.
+
+**Tests.** In `tests/swath/test_repeated_pixels.py`, from `test_scan_lines_of_an_instrument_at_rest_count_once` on. Three of them are expected failures.
