@@ -2,7 +2,7 @@
 
 ## Method
 
-The series below ran on an otherwise idle virtual machine with 32 AMD EPYC cores (Zen 3, AVX2). In each, ddc321e (0.2.0) alternated three times with the given commit.
+The series below ran on an otherwise idle virtual machine with 32 AMD EPYC cores (Zen 3, AVX2). In each, ddc321e (0.2.0) alternated three times with the given commit, except for the features that it lacks.
 The seeds had not been used before. Commands are `./run bench NAME --seed SEED`, with the cache off unless stated, and each benchmark verifies its answers. **Every run is listed,** in the order of the seeds.
 Ratios are those of the medians. Bold figures miss their target, or are slower than 0.2.0.
 
@@ -10,6 +10,7 @@ Ratios are those of the medians. Bold figures miss their target, or are slower t
 |---|---|---|
 | A | 1335913c | 8101 to 8103 |
 | B | 7e5399f1 | 8201 to 8203 |
+| C | dc26c11e | 8301 to 8303 |
 
 Only `scan` and `mixed` had the machine to themselves. **The others ran four at a time,** under `taskset` on 8 cores each unless stated, and so shared the memory bus, the physical disk and
 presumably SMT siblings. In A, 0.3.0 had heavier neighbours than 0.2.0, because only its runs included Dask and CDO: Numba's own rate was a tenth lower beside them. B therefore repeated `interfaces`, `ingest` and `shared-scan`.
@@ -192,6 +193,83 @@ Issue 37 asks for an ingest that is no slower: **missed.** Earlier rounds asked 
 | Python's `to_xarray` | 6.6, 6.6, 6.8, 7.6, 6.6, 7.1 | 6.8, 6, 5.7, 6.9, 7.1, (18.8) | 1.01 |
 | xarray backend | 4.4, 4.3, 4.3, 5.1, 4.2, 4.7 | 4.9, 4.8, 4.1, 5.2, 5, (15.6) | **1.13** |
 | OPeNDAP | 3.7, 4.4, 4.1, 3.9, 4.2, 3.7 | 4.1, 4.4, 3.7, 4.3, 3.4, (12.4) | 1.02 |
+
+## Large results and the roofline (C)
+
+In C, the host withheld 1 to 50 CPU seconds per run. `large-result` had different neighbours in the two releases, and the disk's own rate varied from 0.5 to 4.6 GB/s.
+
+| `large-result --gigabytes 4` | 0.2.0 | 0.3.0 | Ratio |
+|---|---|---|---|
+| GB/s into a file | 1.07, 1.07, 0.85 | 1.17, 1.47, 1.24 | 1.16 |
+| To the C++ client, without a disk | 1.26, 1.32, 1.34 | 1.18, 1.09, 0.98 | **0.83** |
+| To Python | 0.86, 0.77, 0.92 | 1.00, 1.02, 0.94 | 1.16 |
+| Peak MiB of the largest client | 165, 166, 165 | **340, 333, 335** | **2.0** |
+| Seconds that a killed gateway adds | 0.9, -0.1, 1.1 | 1.4, 1.4, 1.0 | |
+
+The benchmark prints only the maximum of the command line's and Python's memory. An earlier round's target for it was 256 MiB.
+
+| `roofline` of 0.3.0, GB/s per core | One core busy | 8 cores |
+|---|---|---|
+| Reading | 8.0, 10.2, 10.6 | 8.1, 7.5, 9.2 |
+| Filters | 9.4, 9.2, 9.4 | 8.9, 6.8, 8.9 |
+| Both | 4.3, 4.8, 5.0 | 4.2, 3.6, 4.5 |
+
+## Features of 0.3.0 (C)
+
+| Benchmark | Figure | 0.3.0 | Target |
+|---|---|---|---|
+| `working-day --days 640 --node-memory 512MiB --host-mebibytes 560` | Overlap; exact repeats | 4.9, 3.9, 3.4; 29 to 30% | |
+| | Main jobs per hour, cache off | 1.81, 1.59, 1.37 | |
+| | Cache on | 1.93, 1.73, 1.55: **1.07 to 1.13** times | 2 times |
+| | Median wait in s, off; on | 1.15, 1.00, 1.05; 0.52, 0.44, 0.48: **0.44 to 0.46** | A third |
+| | p90 in s, off; on | 2.78, 2.46, 3.38; 2.85, 2.46, 3.37 | |
+| | CPU seconds, off; on | 170, 158, 181; 145, 115, 148 | |
+| | GB from the disks, off; on | 23.6, 21.1, 26.4; 16.6, 15.6, 20.8 | |
+| | GB written to the store | 1.9, 1.7, 2.0 | |
+| `busy-disks --days 768`, on the data of seed 8301 | The 40 jobs alone, over the disks' limit | 1.10, 1.21, 1.22 | 1.25 |
+| | Maps: median; p99 in ms | 10, 12, 15; 55, 61, 96 | 250 |
+| | Series | 21, 20, 21; 92, 90, 105 | 500 |
+| | The newest days | 5, 24, 25; 37, **285, 204** | 100 |
+| | The main jobs' worst loss | 6%, 9%, 3% | 15% |
+| `zarr-endpoint --repeats 3` | `to_xarray`, MB/s | 1,285, 1,347, 1,192 | |
+| | xarray with `chunks=None`, over that | 0.82, 0.80, 0.83 | 0.5 |
+| | With Dask | 0.50, 0.55, 0.52 | 0.5 |
+| | At the URL of a replaced result | **0.49, 0.49, 0.48** | 0.5 |
+| `tiles --days 2 --tiles 30` | Seconds of a cold global view | 0.79, 0.67; 0.71, 0.68; 0.65, 0.60 | 2 |
+| | At a second gateway | 0.33, 0.36; 0.33, 0.26; 0.31, 0.27 | |
+| | Worst p99 in ms: a new tile; a repeated one | 39, 39, 39; 10, 8, 9 | 100 |
+| `swaths --gigabytes 0.5` | Seconds for 132 million pixels | 0.36, 0.29, 0.29 | |
+| | Speedup over pyresample; over NumPy with Dask | 32, 41, 34; 6.2, 7.6, 7.1 | 10 over pyresample |
+| | Stored over NetCDF bytes; seconds of the ingest | 0.76; 5.8, 5.6, 5.6 | 1.2 |
+| `native-grids --cells 2e8` | Polar: speedup over SciPy; CPU ns per cell | **0.60, 0.84, 0.45;** 31, 35, 30 | |
+| | Tripolar | **0.40, 0.38, 0.47;** 42, 44, 43 | |
+| | Seconds of CDO's weights, which SciPy's time excludes: polar; tripolar | 0.51, 0.57, 0.43; 3.2, 3.1, 3.0 | |
+| `operations --parts regions`: elapsed; CPU time over the union's scan | 0.1 degrees | 1.30, 1.47, **1.57;** 1.00, 1.13, 1.20 | 1.5 |
+| | With each cell in four regions | **2.14, 2.21, 2.45; 1.87, 1.97, 2.17** | 1.5 |
+| | 0.25 degrees | 1.36, 1.46, **1.62;** 1.23, 1.28, 1.42 | 1.5 |
+| | With each cell in four regions | **2.25, 2.37, 2.62; 2.10, 2.19, 2.42** | 1.5 |
+
+The newest days had a p99 of 21 to 31 ms [on 32 cores without neighbours](../design/small-reads.md). The two slow runs here reused the first run's cluster directory and had other
+seeds; whether that, the 8 cores or the shared physical disk is the cause was not examined. `native-grids` and `swaths` also compared better with their peers [on 32 cores](../design/native-grids.md) and [larger inputs](../design/swaths.md).
+
+`operations --parts studies`, with a target of 5 times tuned xarray. The large `nearest_matchups` is from B. [Two changes of small studies](analysis-studies.md#queries-of-one-or-two-tasks-and-the-planning-of-match-ups) have their own figures.
+
+| Study | Small: seconds | Speedup | Ten times as large: seconds | Speedup |
+|---|---|---|---|---|
+| `eddy_kinetic_energy` | 0.140, 0.117, 0.135 | **4.0, 3.9, 3.1** | 0.551, 0.497, 0.523 | 7.2, 8.6, 8.1 |
+| `heat_content` | 0.085, 0.062, 0.088 | **1.9, 2.5, 2.3** | 0.234, 0.165, 0.208 | **3.3, 3.7, 3.0** |
+| `mixed_layer_depth` | 0.064, 0.080, 0.046 | **2.8, 2.5, 4.4** | 0.200, 0.206, 0.188 | **4.9, 4.3, 5.0** |
+| `region_means` | 0.083, 0.057, 0.081 | 8.5, 11, 7.3 | 0.222, 0.210, 0.234 | 25, 26, 24 |
+| `heatwave_intensity` | 0.177, 0.173, 0.169 | **2.6, 2.5, 2.6** | 0.782, 0.844, 0.820 | **3.6, 3.2, 4.0** |
+| `heatwave_area` | 0.031, 0.025, 0.030 | **1.9, 3.2, 2.7** | 0.129, 0.108, 0.117 | **1.4, 1.4, 1.4** |
+| `degree_heating_weeks` | 0.071, 0.058, 0.057 | **2.0, 2.7, 3.3** | 0.202, 0.180, 0.212 | **3.8, 3.9, 3.5** |
+| `saved_climatology` | 0.160, 0.166, 0.327 | 7.5, 7.0, 3.7 | 0.475, 0.400, 0.495 | 28, 33, 28 |
+| `shelf_mask` | 0.084, 0.085, 0.088 | 8.4, 8.2, 7.7 | 0.295, 0.303, 0.290 | 19, 20, 16 |
+| `sea_level_correlation` | 0.103, 0.082, 0.190 | 6.5, 7.6, 3.2 | 0.298, 0.287, 0.279 | 17, 16, 15 |
+| `nino_regression` | 0.183, 0.198, 0.229 | **5.5, 4.6, 4.6** | 0.916, 0.803, 0.901 | 13, 14, 13 |
+| `nearest_matchups` | 0.084, 0.084, 0.088 | **2.0, 1.9, 2.0** | 0.636, 0.673 | **2.0, 2.9** |
+| `window_matchups` | 0.096, 0.081, 0.084 | **3.5, 3.4, 3.6** | 0.797, 0.624, 0.615 | **4.6, 5.0, 5.4** |
+| `python_peak_day` | 0.163, 0.120, 0.132 | **2.7, 3.2, 3.0** | 0.739, 0.677, 0.736 | 5.0, 5.6, 5.6 |
 
 ## Figures that left the manual
 
