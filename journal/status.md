@@ -1,14 +1,14 @@
 # Status of the targets of 0.3
 
-"Full size" is [one run on 400 machines](measurements/full-size.md) at commit 278dd47, with one figure per load unless several are given. "Locally" means
-processes on one 32-core machine, mostly beside other work; the linked entries have the methods. "On 60 machines" is [a later, shorter run](measurements/repair-on-60-machines.md).
+"Full size" is [the release's run on 400 machines](measurements/full-size-0.3.0.md) at commit 4a542074, with one figure per load unless several are given, and "first" marks the [earlier one](measurements/full-size.md).
+"Idle" figures are from [three alternations with 0.2.0](measurements/release-0.3.0-benchmarks.md) on one 32-core machine. "Locally" means processes on such a machine, mostly beside other work; the linked entries have the methods.
 
 ## 43: Layout and CI
 
 | Target | State | Evidence |
 |---|---|---|
 | The layout matches `docs/architecture.md`; version 0.3.0; journal index; no test imports another | Met | |
-| Three intermittent tests | Met; one cause is inferred | [Entry](bugs/intermittent-ci-failures.md), with five later ones |
+| Three intermittent tests | Met; one cause is inferred | [Entry](bugs/intermittent-ci-failures.md), with later ones; [a test killed other tests' nodes](bugs/reused-pid-killed.md) |
 | `./run check` in 3 minutes | **Missed:** over 270 s under load | |
 | `.ci/run` under 25 minutes without caches; three consecutive passes | **Not shown.** One run in a fresh checkout took 34 minutes under load, and failed. With caches, an idle machine needs 13. | |
 | Record fields for pools and jobs; the `cache` pool | Met | |
@@ -20,18 +20,18 @@ processes on one 32-core machine, mostly beside other work; the linked entries h
 | Target | State | Evidence |
 |---|---|---|
 | `nearcut job profile`, `./run bench full-size`; canonical order; one task per run | Met | [Profiles](design/job-profile.md), [order](design/reduction-order.md). Spatial tiles that are divided for memory, and registered reducers, still depend on the query. |
-| The brief's query in 68 s, verified | **Met at full size:** 27 and 34 s; 46 s in Python | |
-| The same with a gateway and a storage node lost at 70% | Met at full size: 29 s | |
-| Monthly over whole-period means, 1.1 | **Missed** at full size: 1.19 (12.9 and 10.9 s) | Partitions are [now equal](design/partitions.md). On 60 machines: 1.04 to 1.13. |
-| No coordinator thread above half a core | Met over a whole run: 0.29. Single seconds reach 0.6. | |
-| Monthly means on hard disks, 1.15 times the limit | Met at full size: 1.05 for the bytes from disk. Real data, locally: 1.08 to 1.16. | [Requests](design/direct-reads.md) |
-| 40 uneven jobs, 1.25 times the limit | Met at full size: 1.09 | |
-| Their median job at 33% | **Missed** at full size: 48 to 52% | After [changes of the order](design/job-order.md): 32% in simulation, and **45 to 48%** on 60 machines |
-| Their tail of 3%; no job over twice its equal share | Met at full size: 1.6%; met in simulation | |
-| No reconnection without a fault | **Missed** at full size: 0 to 9 per large load, for 172 | After [two fixes](design/false-suspicion.md): none in 28 loads on 60 machines |
-| A scan during a rack's repair, 1.3 | **Missed** at full size: 7. The repair ended. | [Repair now yields](design/repair-pacing.md): 0.9 to 1.1 locally, and 1.14 on 60 machines for one scan late in the repair |
+| The brief's query in 68 s, verified | **Met at full size:** 29 to 35 s; 54 s in Python | |
+| The same with a gateway and a storage node lost at 70% | Met at full size: 31 s; 44 s with a contended client | |
+| Monthly over whole-period means, 1.1 | Met at full size: 0.87 to 1.03 | [Partitions](design/partitions.md) |
+| No coordinator thread above half a core | Met over a whole run: 0.40. Single seconds reached 0.6 in the first run. | |
+| Monthly means on hard disks, 1.15 times the limit | Met at full size: 1.04 for the bytes from disk. Real data, locally: 1.08 to 1.16. | [Requests](design/direct-reads.md) |
+| 40 uneven jobs, 1.25 times the limit | Met at full size: 1.06 | |
+| Their median job at 33% | **Missed** at full size: 38%, and 41 to 45% beside small queries | The [simulation](design/job-order.md) reaches 32%; real jobs follow the order of sizes only roughly |
+| Their tail of 3%; no job over twice its equal share | Met at full size: 1.5%; met in simulation | |
+| No reconnection without a fault | **Missed** at full size: 6 in 26 large loads, for 172 in one | [Two causes are fixed](design/false-suspicion.md); the rest were not examined |
+| A scan during a rack's repair, 1.3 | Met at the median of 11 scans at full size: 1.18. **Missed** by the worst: 1.34. | [Pacing](design/repair-pacing.md). Half of the repair ran under those scans. |
 | 40 jobs on one tile, 1.5 | **Missed:** 5.2 on the first run; a repeat is 9 times as fast | [Sending the input costs as much as the job](design/hot-regions.md) |
-| Python's files at 0.8 of the command line | Not shown: 0.5 to 1.8 under load | [Partitions](design/partitions.md) |
+| Python's files at 0.8 of the command line | **Missed** when idle, for 199 MB: 0.39, and 0.6 to 0.7 with TLS | [Partitions](design/partitions.md) |
 | Fault tests and simulations of partitions; clients of 0.2.0 | Met | |
 
 ## 34: The meaning of sources
@@ -40,7 +40,7 @@ processes on one 32-core machine, mostly beside other work; the linked entries h
 |---|---|---|
 | The source profile; no word matching in queries | Met | [Profile](design/source-profile.md), [bound plan](design/bound-plan.md) |
 | The tests of `reports/` | Met: 39 of 40, and the NCO case through `--missing-value`, as the issue allows | |
-| No known issue describes a wrong value under default settings | **Missed:** U1 and C8 (OPeNDAP), O6 and U16 (stale answers) | Their entries show no fix in the server. Four kinds of file do not decide their meaning; the manual states the rule. |
+| No known issue describes a wrong value under default settings | **Missed:** U1 and C8 (OPeNDAP), O6 and U16 (stale answers), Zarr clients that cannot connect, and SW5 (shared pixels of tracks) | The entries of all but SW5 show no fix in the server. [SW5](bugs/sw5-omitted-pixels.md) needs a comparison with the stored pixels. Four kinds of file do not decide their meaning; the manual states the rule. |
 | SM4; excuses by state; expected failures by symptom | Met: no acknowledged file was lost | [SM4](bugs/sm4-unexplained-seeds.md) |
 | Refuse an untested etcd | Met | |
 | Entries for the remainders | Met; TO2, TM1 and VC4 have no test | |
@@ -53,11 +53,11 @@ On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), w
 | Target | State |
 |---|---|
 | After a power cut: the first query in 15 s, `healthy` in 45 s | Met: 14 s and 25 s. **Missed** with clients at all 200 gateways, before a fix: 83 s. |
-| A new cluster: the same | Not recorded. At full size, 404 nodes were ready after 9 s. |
+| A new cluster: the same | Not recorded. In the first run at full size, 404 nodes were ready after 9 s. |
 | Idle: 0.3 cores per member | Met: 0.12 |
 | etcd paused or starved | Met: writes after 10 s and 2 s, and no move |
 | A rack leaves: no failed write, p99 of 2 s at 10 per second | **Missed:** 5.0 s at 3 per second, and 8.6 s at 10 without a fault. None failed. The nodes had 0.08 cores each. The storm of connections is fixed since, but the latency was not measured there again. |
-| A member is lost: the same | **Missed** with 150 local nodes: 2.4 s. Not run on separate machines. |
+| A member is lost: the same | **Missed** with 150 local nodes: 2.4 s. The run at full size [did not measure it](measurements/full-size-0.3.0.md#answers). |
 | An ingest excludes no node and moves no group | Met at full size |
 | 10,000 users and 100,000 versions in 512 MiB | Met when idle: 63 MiB. Some passes and a relay's responses are outside the pools, and a restart is not `ready` for minutes. |
 | An overload test that fails on 0.2.0 | Met |
@@ -68,11 +68,11 @@ On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), w
 |---|---|---|
 | Bound plan; the store; both kinds of entry; baselines; scans by generation; `explain`; `working-day` | Met. Tasks fetch the other replica's entries instead of going there. | [Keys](design/reuse-keys.md), [store](design/partial-store.md) |
 | A working day: twice the jobs, a third of the wait, 4 times 0.2.0 | **Missed:** 1.18, 0.55 and 1.3, on 640 days | An entry of a regrid by 5 is a quarter of the bytes that it replaces. Admitting it at a second miss added 17% of disk traffic. |
-| The same query again: 20 times at a ratio of 10 or more | **Missed:** 9.8 at full size, where 74,000 tasks take 3.4 s; locally 7 to 27 from disk, and 77 from memory | Repeats now reuse merged roots, which takes a third to a half of the time locally; not measured at full size |
-| At a ratio of 4: 5 times, or 1.3 times the delivery | Met: 6.5 locally; 29.6 s at full size, the time of its delivery | |
-| Another period, grouping, statistic or inner box: a tenth of the bytes | Met: 0.5% at full size, 1 to 5% locally. **Missed** for a box that cuts cells on four sides of a two-tile dataset: 103%. | |
+| The same query again: 20 times at a ratio of 10 or more | Met at full size: 22 to 35 | Repeats reuse merged roots |
+| At a ratio of 4: 5 times, or 1.3 times the delivery | Met: 6.5 locally; 29.6 s in the first run at full size, the time of its delivery | |
+| Another period, grouping, statistic or inner box: a tenth of the bytes | Met: under 0.1% at full size, 1 to 5% locally. **Missed** for a box that cuts cells on four sides of a two-tile dataset: 103%. | |
 | After an append or correction, 3% | Met locally: 0.7% and 2.2% | |
-| Jobs that share nothing, 3% slower | Met at full size on hard disks, for one job. **Missed** on cached data: about 12% more CPU time. | |
+| Jobs that share nothing, 3% slower | Met at full size on hard disks, for one job: 1.6%. **Missed** on cached data: about 12% more CPU time. | |
 | Random sequences give equal bytes; access | Met, but the sequences run in one process. Two fault tests under load have the cache on; most other tests turn it off. | |
 
 ## 37: Bytes and CPU time
@@ -80,17 +80,18 @@ On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), w
 | Target | State | Evidence |
 |---|---|---|
 | Stored bytes read: 2.5 times fewer (real), 1.55 (generated) | Met: 2.7, 1.74 at full size | [Format 3](design/shard-format-3.md) |
-| A point series reads a quarter | Met at full size: 36 MB for 200. Real: 0.26. Without a mask: 0.37. | |
-| Parity; `dataset rewrite`; ingest no slower | Met, except that `generate` and a single day of 16 variables take 1.1 times as long, and `generate` 1.3 times at full size | |
-| The mean of 20 TB in 15 s | Met at full size: 10.4 and 10.9 s. The first query after the ingest took **19.6 s.** | |
-| GB per CPU second: 4 times (real), 3 (generated) | **Missed:** 2.2, and 1.5 to 1.8 | [Integer blocks](design/integer-blocks.md), [profile](design/fused-path.md) |
-| `shapes`: 2 times, none below 0.9 | **Missed:** 1.08; two of 12 at 0.70 and 0.84 | |
-| 4.5 times Numba, 60 times Dask | **Missed:** 2.3 and 27, not measured since the integer blocks | |
+| A point series reads a quarter | Met at full size: 30 to 38 MB for 200. Real: 0.26. Without a mask: 0.37. | |
+| Parity; `dataset rewrite`; ingest no slower | Met; met; **missed:** an ingest has 0.75 of the rate when idle. `generate` is as fast at full size. | |
+| The mean of 20 TB in 15 s | Met at full size: 9.2 to 10.9 s. The first query after the ingest took **17.2 s.** | |
+| GB per CPU second: 4 times (real), 3 (generated) | **Missed:** 2.2 locally; 1.19 for `scan` when idle | [Integer blocks](design/integer-blocks.md), [profile](design/fused-path.md) |
+| `shapes`: 2 times, none below 0.9 | **Missed** when idle: 1.06; 19 of 72 below 0.9, and the worst at 0.68 | |
+| 4.5 times Numba, 60 times Dask | **Missed** when idle: 2.1 and 32 | |
 | Storage 1.05; queries without a mask 1.1 | **Missed:** 1.06 to 1.17, and 1.41 for one real day of small shards; 1.0 to 1.3 | Parity takes at least 8 KiB per shard |
 | No page cache churn | Met: scans evict their own pages | [Small reads](design/small-reads.md) |
 | Fuzzers under sanitizers | Four ran for four minutes each. The link error of `scan_test` with the preset `fuzz` is fixed, but that build was not repeated. | |
 
-**Slower than 0.2.0:** cached queries that read both layers run at 0.76 to 0.87 of its rate, and 16 overlapping jobs with mixed masks at 0.91.
+**Slower than 0.2.0** when idle: [40 overlapping jobs with mixed masks](bugs/slower-overlapping-jobs.md) on cached data run at 0.76 of its rate on 32 cores, and 0.60 on eight. On hard disks they gain nothing.
+Ingest runs at 0.75, Python writes files of 199 MB at 0.5 to 0.8, and small queries to files take 1.1 to 1.4 times as long.
 Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for memory.
 
 ## 38: Detached jobs
@@ -101,7 +102,7 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 | The client is away: 1.05 scans; all processes are killed: 1.10 | Met: 0.97; 1.02 to 1.03 detached, and 1.09 to 1.12 attached | [Checkpoints](design/durable-checkpoints.md) |
 | Jobs with one result segment (H13) | **Missed** for a job of one task | |
 | Two nodes that share data are away | Met, but the job read 1.5 to 2.3 scans | |
-| `--save-as` at 1.3 times the scan | **Not shown:** 25.9 s at full size, which is below the attached query and 2.0 times monthly means at 0.5 degrees | Its own scan was not timed alone |
+| `--save-as` at 1.3 times the scan | Met at full size, once: 20.4 s, or 1.07 times the same query with a spatial reduction | It is **1.73** times monthly means at 0.5 degrees |
 | `refresh` reads and writes 3% | Met locally: 0.8% and 1.2% | Rolling means and whole-period means recompute everything |
 | Equal bits under faults | Met in 36 combinations, of which CI runs 12. A power loss is only simulated. | |
 
@@ -109,12 +110,12 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 
 | Target | State | Evidence |
 |---|---|---|
-| Cold maps, p99 of 250 ms | **Missed** at full size: 292, for 1,046 | [Small reads](design/small-reads.md) |
-| The newest days, 100 ms; 200 ms with faults | At full size 92 with a filled store, and **138** with an empty one; **327** after the faults | A wait of 250 ms for a moved task is [fixed since](design/false-suspicion.md) |
-| A cold series, 500 ms | Met at full size: 404 | |
-| The main jobs lose at most 15% | Met at full size: 7 to 10%; **16%** with the faults | |
-| The knee at 3,600 per second | Met: 4,283, but on a machine where 0.2.0 has 2,128, and with repeated queries | [Overload](design/overload.md) |
-| Goodput of 90% at 2.5 times the knee; normal within 2 s | **Missed:** 83 to 86%; met: 0.25 s | |
+| Cold maps, p99 of 250 ms | Met at full size: 131, for 1,046 | [Small reads](design/small-reads.md) |
+| The newest days, 100 ms; 200 ms with faults | **Missed** at full size: 107 and 263, for 859. With faults, 327 in the first run; not repeated. | A wait of 250 ms for a moved task is [fixed since](design/false-suspicion.md) |
+| A cold series, 500 ms | Met at full size: 310 | |
+| The main jobs lose at most 15% | Met at full size: 8%; **16%** with the faults of the first run | |
+| The knee at 3,600 per second | Met with a machine to itself, and repeated queries: 4,283, for 2,128. **Missed** beside three other benchmarks: 2,449 and 2,816. | [Overload](design/overload.md) |
+| Goodput of 90% at 2.5 times the knee; normal within 2 s | **Missed** in three of four runs: 83 to 87%; met: 0.25 to 0.5 s | |
 | 100,000 unsorted points in one scan | Met | |
 | Twice the idle time beside 100 slow downloads | Borderline: 1.1 to 2.1, and 5 to 10 in one disturbed run | |
 | S5; H8 | Met; not reached | |
@@ -154,7 +155,7 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 | The main job on ordinary grids is no slower | Met: `./run bench scan --seed 71` on an idle machine gave 2.54 to 3.00 GB per CPU second at 4cdc8272, and 2.48 to 2.94 at 6f9cbf32, in five alternating runs | |
 | Fault tests, memory tests, saved datasets | Met. A result of pixels cannot be saved. | |
 
-**Limit of the design:** every node holds 1.5 kB of metadata per page of a swath, so ten years of MODIS would not fit.
+**Limit of the design:** every node holds 2.5 kB of metadata per page of a swath, so ten years of MODIS would not fit.
 
 ## 44: Other tools and the manual
 
@@ -168,10 +169,23 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 
 ## 45: Promises
 
+| Target | State | Evidence |
+|---|---|---|
+| An independent test of each capability | Met; the finds are below. The values of regridded vectors were not checked. | |
+| Histories against every promise, and again after the last fixes | Met, with the listed gaps: HISTORY | [Final check](measurements/final-history-check.md), [promises](../tests/faults/README.md) |
+| The reproductions do not regress | Met: 302 of 319 pass. Of the 16 failures, 14 have an outdated set-up or expectation, and 2 are known. | [Upgrades](measurements/upgrade-and-packages.md) |
+| Upgrades from three releases; clients of 0.2.0 | Met. Every result gains the coordinate `crs`, which the changelog lists. | The same |
+| `./run asan` in one whole run | ASAN | [Runs](measurements/sanitizer-runs.md) |
+| `./run tsan` in one whole run | **Missed:** the unit tests and 1,486 of 3,787 cluster tests passed in partial runs. Two races are fixed. A whole run needs about an hour. | [Runs](measurements/thread-sanitizer-run.md) |
+| 100,000 seeds | Met for the schedulers. **Missed** for whole clusters: SEEDS without a violation; all would take 16 core-hours. | [Runs](measurements/simulation-runs.md) |
+| The final code at full size, with every row | Met at 4a542074. Later fixes were not measured there. | [Table](measurements/full-size-0.3.0.md) |
+| Alternations with 0.2.0 and the peers; new features through each interface | Met for most benchmarks; the features were timed on a busy machine | [Benchmarks](measurements/release-0.3.0-benchmarks.md), [interfaces](measurements/new-features-by-interface.md) |
+| A true manual; both README commands and the packages on a new machine | Met, but `./run test` was shortened there to 433 of the cluster tests, and clang-tidy to one file | [Upgrades](measurements/upgrade-and-packages.md) |
+
 Independent testers (models) tried format 3, results under faults, the catalog's relays and the source profile. They found three kinds of wrong value in appends
 and eight other bugs, which are fixed. One test is weaker than before: the bound on an append's written bytes excludes parity and padding.
 
-| Later subject | Recorded history under faults | Finds, all fixed without a second check |
+| Later subject | Recorded history under faults | Finds, all fixed; most fixes had a second check |
 |---|---|---|
 | Reuse | 27,564 right answers during 31 faults; no restored checkpoint and no partition | None |
 | Detached jobs and saved datasets | 352 equal results and 248 refreshes | **`--save-as --replace` could replace ingested data and reset its access list;** an endless wait; a job that failed by a race |
@@ -181,10 +195,7 @@ and eight other bugs, which are fixed. One test is weaker than before: the bound
 | Studies | None | Missing times read as 1970; built-in names hid registered filters; `round()` of a missing cell in Python; series with a time zone; the outer cells of a regridded input; long steps beside a climatology |
 | Swaths and grids | None | **`--update` and `--skip-existing` could discard another granule;** some grids were taken for swaths |
 | Zarr, tiles, search, GeoTIFF | About 120 reads beside changes and faults | zarr-python 2 accepted a chunk of another version |
+| The release | See above | Swath pixels that counted twice; **the first fix of that omitted pixels,** and was rewritten; dates of local midnights; NaN stored as an integer in Python; second copies of an open ingest's shards; repeated work of a small query |
 
 A [review of the changed tests](measurements/test-review-of-reuse-jobs-and-pools.md) found five weaker ones, and [a later one](measurements/test-review-of-studies-and-grids.md) four, of which one is restored.
-**Unexplained:** under injected stalls, two storage nodes of a test's set-up once refused connections for good. The logs were lost, and 48 more runs did not repeat it.
-One of 1,300 simulation seeds (1206 at commit 83bc39d) refused a query with an unexplained full queue.
-
-Whole sanitizer runs, 100,000 seeds and the final run at full size are not reached. Six test files under ThreadSanitizer showed no race, but 14 of their 72 tests
-failed after its stacks overflowed; they are larger now, and that run was not repeated.
+[That of the release](measurements/test-review-of-the-release.md) found none. One simulation seed (1206 at commit 83bc39d) refused a query with an unexplained full queue.
