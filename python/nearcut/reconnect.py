@@ -106,9 +106,14 @@ class ReconnectPolicy:
         if try_progress.streaming_seconds > 0 or cause != Cause.DISCONNECTED:
             self._timeout_seconds = RECONNECT_TIMEOUT_SECONDS
         self._corruption_count += cause == Cause.CORRUPT
+        # One slow try, to an unreachable host or in a paused client, must not exclude the others.
+        has_untried_gateway = self._failure_count + 1 < self._gateway_count
+        timeout_seconds = (
+            RECONNECT_TIMEOUT_SECONDS if has_untried_gateway else self._timeout_seconds
+        )
         if (
             self._corruption_count > MAX_CORRUPTION_COUNT
-            or self._failing_seconds >= self._timeout_seconds
+            or self._failing_seconds >= timeout_seconds
             or self._seconds_without_progress >= REFUSAL_TIMEOUT_SECONDS
         ):
             return None

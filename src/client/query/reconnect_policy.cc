@@ -49,8 +49,12 @@ std::optional<milliseconds> ReconnectPolicy::record_failure(const RequestFailure
   }
   has_connected_ = has_connected_ || failure.has_reached_gateway || failure.cause != disconnected;
   corruption_count_ += failure.cause == corrupt ? 1 : 0;
+  // One slow try, to an unreachable host or in a paused client, must not exclude the others.
+  const bool has_untried_gateway = failure_count_ + 1 < gateway_count_;
+  const milliseconds timeout =
+      has_connected_ || has_untried_gateway ? kReconnectTimeout : kFirstConnectionTimeout;
   if (corruption_count_ > kMaxCorruptionCount || duration_without_progress_ >= kRefusalTimeout ||
-      failing_duration_ >= (has_connected_ ? kReconnectTimeout : kFirstConnectionTimeout)) {
+      failing_duration_ >= timeout) {
     return std::nullopt;
   }
   const bool is_round_end = ++failure_count_ % gateway_count_ == 0;
