@@ -132,6 +132,7 @@ query is the monthly means of 20 TB at 0.04 degrees, which have 55 GB.
 - [Review of the tests that changed with reuse, detached jobs and replica pools](measurements/test-review-of-reuse-jobs-and-pools.md)
 - [Review of the tests that changed with studies, grids and swaths](measurements/test-review-of-studies-and-grids.md)
 - [Review of the tests that changed before release 0.3.0](measurements/test-review-of-the-release.md)
+- [AddressSanitizer on 0.3.0](measurements/sanitizer-runs.md)
 - [ThreadSanitizer on 0.3.0](measurements/thread-sanitizer-run.md)
 - [Upgrades, packages and reproductions of 0.3.0](measurements/upgrade-and-packages.md)
 
