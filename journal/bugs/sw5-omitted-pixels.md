@@ -26,10 +26,13 @@ the edge lines have equal latitudes, the second after a correction of the positi
 **Cost.** 520 bytes of metadata per page. An overlap of over 128 lines needs `--coincident-pixels repeated`.
 
 **Open.** Tracks, and swaths without a `platform`, count a shared pixel twice if neither an edge line nor the 32 sampled cells show it. Footprints cannot decide there:
-those of two unnamed satellites, or of a fleet, overlap all the time. `--update` accepts a replacement that has the edge line but a gap before it, although the neighbour's file has those pixels.
+those of two unnamed satellites, or of a fleet, overlap all the time.
 
 **Second review.** Another independent tester (model) compared pixel counts and sums with NumPy, in both ingest orders, for fleets, instruments at rest, edge lines without positions and
 granules of 30 lines, and also tried `--skip-existing`, `--update`, `--part` and an append after `remove-steps`. It found the instrument at rest, the gap in an update, and a fleet's
 four samples that counted twice because the stored file began with another buoy; the other cases were exact or refused.
 
 **Tests.** In `tests/swath/test_repeated_pixels.py`, from `test_scan_lines_of_an_instrument_at_rest_count_once` on. Three of them are expected failures.
+
+**The gap in an update** is now refused. The replacement had needed only the edge line. The number of lines that a neighbour omits is not stored, so it must now match all 128 checksums at that edge,
+or come with the neighbour's file. That also refuses some harmless updates. This fix had no second check.

@@ -343,9 +343,16 @@ def test_repeated_samples_within_two_fleet_files_are_refused(cluster, dataset_na
     assert_ingest_refused(cluster, dataset_name, [second, "--append"], "pixels of the granule")
 
 
-@expect_bug("SW5: an update compares only the edge line", "committed")
-def test_update_with_a_gap_in_the_shared_lines_is_refused(cluster, dataset_name, tmp_path):
-    first, second = cut_lines(make_granule(FINE_SCANNER, 0), (0, 230), (200, 400))
-    paths = write_granule_files([first, second, first.isel(nj=np.r_[:210, 220:230])], tmp_path)
-    cluster.run("ingest", dataset_name, *paths[:2])
-    assert_ingest_refused(cluster, dataset_name, [paths[2], "--update"], "add the file of '1.nc'")
+@pytest.mark.parametrize("edge", ["last", "first"])
+def test_update_with_a_gap_in_the_shared_lines_is_refused(cluster, dataset_name, tmp_path, edge):
+    early, late = cut_lines(make_granule(FINE_SCANNER, 0), (0, 230), (200, 400))
+    granules = {
+        "last": [early, late, early.isel(nj=np.r_[:210, 220:230])],
+        "first": [late, early, late.isel(nj=np.r_[:10, 20:200])],
+    }[edge]
+    holder, neighbour, replacement = write_granule_files(granules, tmp_path)
+    cluster.run("ingest", dataset_name, holder)
+    cluster.run("ingest", dataset_name, neighbour, "--append")
+    assert_ingest_refused(
+        cluster, dataset_name, [replacement, "--update"], "add the file of '1.nc'"
+    )

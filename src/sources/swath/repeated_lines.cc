@@ -1,5 +1,7 @@
 #include "sources/swath/repeated_lines.h"
 
+#include <deque>
+
 #include "sources/swath/cell_sample.h"
 #include "sources/swath/outer_lines.h"
 
@@ -122,6 +124,31 @@ bool may_share_inner_pixels(const GranuleIndex::Entry& source,
       return page->time.overlaps(other_page->time) && do_footprints_overlap(*page, *other_page);
     });
   });
+}
+
+/// Returns whether a source, whose line `line_index` is the line of `holder` at `edge`, also has
+/// the other outer lines of `holder` there. It is unknown how many of those a neighbour omits.
+Result<bool> has_outer_lines(const GranuleSeries& series, std::size_t source_index,
+                             std::int64_t line_index, const GranuleIdentity& holder,
+                             std::size_t edge) {
+  const std::size_t line_count =
+      std::min(kMaxOuterLineCount, static_cast<std::size_t>(holder.line_count));
+  std::deque<LineSummary> lines;
+  NEARCUT_RETURN_IF_ERROR(search_source(series, source_index, {}, [&](const LineSummary& line) {
+    if (edge == 0 ? line.index >= line_index && lines.size() < line_count
+                  : line.index <= line_index) {
+      lines.push_back(line);
+    }
+    if (lines.size() > line_count) {
+      lines.pop_front();
+    }
+  }));
+  OuterLines outer_lines;
+  for (const LineSummary& line : lines) {
+    outer_lines.add_line(line);
+  }
+  return lines.size() == line_count &&
+         outer_lines.are_stored_in(holder, edge, line_index, /*has_equal_pixel=*/true);
 }
 
 }  // namespace
@@ -254,15 +281,21 @@ Status check_shared_lines_kept(const GranuleSeries& series,
         LineSearch search(neighbour->granule->adjacent_lines[edge], has_one_time(holder));
         NEARCUT_RETURN_IF_ERROR(
             search_source(series, source_index, {&search, 1}, [](const LineSummary&) {}));
-        is_kept |= search.find_line(LineCorrection::position_and_time).has_value();
+        if (const auto line_index = search.find_line(LineCorrection::position_and_time)) {
+          NEARCUT_ASSIGN_OR_RETURN(
+              const bool has_lines,
+              has_outer_lines(series, source_index, *line_index, holder, get_opposite_edge(edge)));
+          is_kept |= has_lines;
+        }
       }
       if (!is_kept) {
-        return make_error(ErrorCode::invalid_argument,
-                          "'{0}' lacks scan lines that the granule '{1}', which it would replace, "
-                          "stores for the adjacent granule '{2}'; add the file of '{2}' to this "
-                          "command",
-                          series.sources[source_indices.front()].file.path, holder.name,
-                          neighbour->granule->name);
+        return make_error(
+            ErrorCode::invalid_argument,
+            "'{0}' may lack scan lines that the granule '{1}', which it would replace, "
+            "stores for the adjacent granule '{2}'; add the file of '{2}' to this "
+            "command",
+            series.sources[source_indices.front()].file.path, holder.name,
+            neighbour->granule->name);
       }
     }
   }
