@@ -11,8 +11,9 @@ Ratios are those of the medians. Bold figures miss their target, or are slower t
 | A | 1335913c | 8101 to 8103 |
 | B | 7e5399f1 | 8201 to 8203 |
 | C | dc26c11e | 8301 to 8303 |
+| D | 6beee70b | 8401 to 8403 |
 
-Only `scan` and `mixed` had the machine to themselves. **The others ran four at a time,** under `taskset` on 8 cores each unless stated, and so shared the memory bus, the physical disk and
+Only `scan`, `mixed` and D had the machine to themselves. **The others ran four at a time,** under `taskset` on 8 cores each unless stated, and so shared the memory bus, the physical disk and
 presumably SMT siblings. In A, 0.3.0 had heavier neighbours than 0.2.0, because only its runs included Dask and CDO: Numba's own rate was a tenth lower beside them. B therefore repeated `interfaces`, `ingest` and `shared-scan`.
 
 **During the third run of 0.3.0 in B, the host withheld 3,200 CPU seconds,** against 1 to 38 in the others. Its figures stand in parentheses and enter no ratio; most of its benchmarks hit the timeout of 320 s.
@@ -148,7 +149,7 @@ Issue 37 asks for an ingest that is no slower: **missed.** Earlier rounds asked 
 
 ## Interfaces (A, then B)
 
-`interfaces`. Issue 33 asks that Python write files at 0.8 of the command line's rate: **missed,** at 0.39 without TLS and 0.6 to 0.7 with it. `to_netcdf` has half the rate of 0.2.0; that was not profiled.
+`interfaces`. Issue 33 asks that Python write files at 0.8 of the command line's rate: **missed,** at 0.39 without TLS and 0.6 to 0.7 with it. `to_netcdf` had half the rate of 0.2.0. D has the figures after the fix.
 
 | 199 MB, MB/s | 0.2.0 | 0.3.0 | Ratio |
 |---|---|---|---|
@@ -193,6 +194,22 @@ Issue 37 asks for an ingest that is no slower: **missed.** Earlier rounds asked 
 | Python's `to_xarray` | 6.6, 6.6, 6.8, 7.6, 6.6, 7.1 | 6.8, 6, 5.7, 6.9, 7.1, (18.8) | 1.01 |
 | xarray backend | 4.4, 4.3, 4.3, 5.1, 4.2, 4.7 | 4.9, 4.8, 4.1, 5.2, 5, (15.6) | **1.13** |
 | OPeNDAP | 3.7, 4.4, 4.1, 3.9, 4.2, 3.7 | 4.1, 4.4, 3.7, 4.3, 3.4, (12.4) | 1.02 |
+
+## Files after the fix (D)
+
+[Python now writes results below 1 GiB through the page cache](../bugs/medium-python-files.md). D ran only the four file writers of `interfaces`, on 8 cores without neighbours.
+Python's `to_netcdf` still has only **0.63** of the command line's rate without TLS, and 0.81 with it.
+
+| Interface | MB/s: 0.2.0 | 0.3.0 | Ratio | 40 kB, ms: 0.2.0 | 0.3.0 |
+|---|---|---|---|---|---|
+| Command line to NetCDF | 905, 1042, 861 | 951, 1053, 844 | 1.05 | 15.0, 17.3, 24.4 | 19.1, 18.7, 21.8 |
+| Command line to Zarr | 910, 933, 846 | 860, 904, 773 | 0.95 | 16.6, 19.3, 28.4 | 21.4, 20.6, 27.1 |
+| Python's `to_netcdf` | 677, 676, 561 | 602, 616, 532 | **0.89** | 8.8, 8.7, 13.1 | 11.6, 9.6, 12.1 |
+| Python's `to_zarr` | 501, 527, 423 | 568, 560, 502 | 1.12 | 12.0, 12.9, 18.6 | 14.1, 13.7, 16.2 |
+| With TLS: command line to NetCDF | 572, 592, 541 | 645, 509, 524 | 0.92 | 25.3, 27.0, 37.9 | 26.6, 26.8, 36.1 |
+| Command line to Zarr | 527, 567, 516 | 564, 423, 454 | **0.86** | 28.2, 28.5, 38.5 | 29.1, 31.8, 42.3 |
+| Python's `to_netcdf` | 551, 613, 543 | 424, 384, 427 | **0.77** | 9.2, 9.1, 13.9 | 9.3, 9.9, 15.1 |
+| Python's `to_zarr` | 448, 458, 379 | 418, 365, 381 | **0.85** | 12.4, 13.0, 18.4 | 12.9, 13.0, 19.1 |
 
 ## Large results and the roofline (C)
 
