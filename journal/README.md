@@ -109,6 +109,7 @@ query is the monthly means of 20 TB at 0.04 degrees, which have 55 GB.
 - [Independent review of the durability and freshness changes](measurements/durability-review.md)
 - [The cost of a failed node on real processes](measurements/fault-cost.md)
 - [The final independent check](measurements/final-check.md)
+- [The final check of histories for 0.3.0](measurements/final-history-check.md)
 - [Trying the manual as a new user](measurements/first-use.md)
 - [Release 0.3.0 on 400 machines](measurements/full-size-0.3.0.md)
 - [20 TB on 400 machines](measurements/full-size.md)
@@ -123,6 +124,7 @@ query is the monthly means of 20 TB at 0.04 degrees, which have 55 GB.
 - [Release 0.3.0 against 0.2.0 on one machine](measurements/release-0.3.0-benchmarks.md)
 - [A rack's repair and 40 jobs on 60 machines](measurements/repair-on-60-machines.md)
 - [The independent check of corrections, format 2 and disk faults](measurements/round-2-check.md)
+- [AddressSanitizer on 0.3.0](measurements/sanitizer-runs.md)
 - [Sanitizers and fuzzers](measurements/sanitizers.md)
 - [The brief's loads, scaled down to one machine](measurements/scaled-down-loads.md)
 - [Scaling to 600 nodes](measurements/scaling.md)
@@ -132,7 +134,6 @@ query is the monthly means of 20 TB at 0.04 degrees, which have 55 GB.
 - [Review of the tests that changed with reuse, detached jobs and replica pools](measurements/test-review-of-reuse-jobs-and-pools.md)
 - [Review of the tests that changed with studies, grids and swaths](measurements/test-review-of-studies-and-grids.md)
 - [Review of the tests that changed before release 0.3.0](measurements/test-review-of-the-release.md)
-- [AddressSanitizer on 0.3.0](measurements/sanitizer-runs.md)
 - [ThreadSanitizer on 0.3.0](measurements/thread-sanitizer-run.md)
 - [Upgrades, packages and reproductions of 0.3.0](measurements/upgrade-and-packages.md)
 

@@ -31,7 +31,7 @@
 | No reconnection without a fault | **Missed** at full size: 6 in 26 large loads, for 172 in one | [Two causes are fixed](design/false-suspicion.md); the rest were not examined |
 | A scan during a rack's repair, 1.3 | Met at the median of 11 scans at full size: 1.18. **Missed** by the worst: 1.34. | [Pacing](design/repair-pacing.md). Half of the repair ran under those scans. |
 | 40 jobs on one tile, 1.5 | **Missed:** 5.2 on the first run; a repeat is 9 times as fast | [Sending the input costs as much as the job](design/hot-regions.md) |
-| Python's files at 0.8 of the command line | **Missed** when idle, for 199 MB: 0.39, and 0.6 to 0.7 with TLS | [Partitions](design/partitions.md) |
+| Python's files at 0.8 of the command line | **Missed** when idle, for 199 MB to NetCDF: 0.63; 0.81 with TLS | [Medium results](bugs/medium-python-files.md) |
 | Fault tests and simulations of partitions; clients of 0.2.0 | Met | |
 
 ## 34: The meaning of sources
@@ -67,7 +67,7 @@ On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), w
 | Target | State | Evidence |
 |---|---|---|
 | Bound plan; the store; both kinds of entry; baselines; scans by generation; `explain`; `working-day` | Met. Tasks fetch the other replica's entries instead of going there. | [Keys](design/reuse-keys.md), [store](design/partial-store.md) |
-| A working day: twice the jobs, a third of the wait, 4 times 0.2.0 | **Missed:** 1.18, 0.55 and 1.3, on 640 days | An entry of a regrid by 5 is a quarter of the bytes that it replaces. Admitting it at a second miss added 17% of disk traffic. |
+| A working day: twice the jobs, a third of the wait, 4 times 0.2.0 | **Missed** on 640 days: 1.07 to 1.13 and 0.45 when idle; 1.3 locally | An entry of a regrid by 5 is a quarter of the bytes that it replaces. Admitting it at a second miss added 17% of disk traffic. |
 | The same query again: 20 times at a ratio of 10 or more | Met at full size: 22 to 35 | Repeats reuse merged roots |
 | At a ratio of 4: 5 times, or 1.3 times the delivery | Met: 6.5 locally; 29.6 s in the first run at full size, the time of its delivery | |
 | Another period, grouping, statistic or inner box: a tenth of the bytes | Met: under 0.1% at full size, 1 to 5% locally. **Missed** for a box that cuts cells on four sides of a two-tile dataset: 103%. | |
@@ -91,7 +91,7 @@ On [1,000 nodes on 20 machines](measurements/catalog-on-separate-machines.md), w
 | Fuzzers under sanitizers | Four ran for four minutes each. The link error of `scan_test` with the preset `fuzz` is fixed, but that build was not repeated. | |
 
 **Slower than 0.2.0** when idle: [40 overlapping jobs with mixed masks](bugs/slower-overlapping-jobs.md) on cached data run at 0.76 of its rate on 32 cores, and 0.60 on eight. On hard disks they gain nothing.
-Ingest runs at 0.75, Python writes files of 199 MB at 0.5 to 0.8, and small queries to files take 1.1 to 1.4 times as long.
+Ingest runs at 0.75, files of 199 MB at 0.77 to 1.12, and 4 GB to the C++ client at 0.83. The client of such a result takes 335 MiB instead of 165, and appends write 1.45 times the bytes.
 Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for memory.
 
 ## 38: Detached jobs
@@ -137,8 +137,8 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 |---|---|---|
 | Named inputs, coordinates, the new filters, match-ups, filters in Python; detection of nondeterminism | Met | [Inputs](design/named-inputs.md), [filters](design/lags-levels-regions.md), [Python](design/python-filters.md), [match-ups](design/track-queries.md) |
 | Each study is one query, equals xarray or SciPy, and delivers at most twice its answer | Met; the bytes of studies 16 and 17 were not checked | |
-| 5 times tuned xarray at both sizes | **Missed** by most: 1.4 to 4.9. The saved climatology, the shelf mask and the regions meet it at both sizes, and five more studies at the large one in some or all runs. | [Figures and causes](measurements/analysis-studies.md); small queries have too few tasks |
-| 2,000 regions in 1.5 scans | **Missed:** 1.7 to 5.8; in CPU time 1.44 to 3.4 | |
+| 5 times tuned xarray at both sizes | **Missed** by most when idle: of 14 studies, 4 meet it at the small size and 8 at the large one. The worst has 1.4. | [Causes](measurements/analysis-studies.md); small queries have too few tasks |
+| 2,000 regions in 1.5 scans | Met in four of six idle runs: 1.3 to 1.6. **Missed** with each cell in four regions: 2.1 to 2.6. | |
 | A Python filter of one cell at half the rate of C++ | Met: 0.64 to 1.03 | |
 | The seven recipes run in CI | Met | |
 | Each is in the differential fuzzer | **Partly:** inputs, match-ups and the filters have seeded differential tests of their own | |
@@ -148,9 +148,9 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 | Target | State | Evidence |
 |---|---|---|
 | Sea-ice extent | Met: within 0.5 km2 with the area file, and 100 km2 without | [Native grids](design/native-grids.md) |
-| Conservative regrid | Met: the integral within 1e-11; CDO within 0.005 K, a tolerance that was chosen after the comparison | It runs at 0.8 to 1.2 times the rate of SciPy with ready weights |
+| Conservative regrid | Met: the integral within 1e-11; CDO within 0.005 K, a tolerance that was chosen after the comparison | It runs at 0.8 to 1.2 times the rate of SciPy with ready weights on 32 cores, and at 0.4 to 0.8 on eight |
 | The main job on real swaths equals NumPy | Met for AMSR2, MODIS, ASCAT and Jason-1 | [Swaths](design/swaths.md) |
-| 10 times pyresample | Met: 74 times, and 10 times NumPy with Dask | |
+| 10 times pyresample | Met: 74 times on 5 GB, and 32 to 41 on 0.5 GB | |
 | Stored bytes, 1.2 times NetCDF | Met on generated orbits (0.75), ASCAT and Jason-1. **Missed** on single cut granules: 1.9 and 4.8. | An empty tile takes 12 KiB |
 | The main job on ordinary grids is no slower | Met: `./run bench scan --seed 71` on an idle machine gave 2.54 to 3.00 GB per CPU second at 4cdc8272, and 2.48 to 2.94 at 6f9cbf32, in five alternating runs | |
 | Fault tests, memory tests, saved datasets | Met. A result of pixels cannot be saved. | |
@@ -163,8 +163,8 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 |---|---|---|
 | Zarr, tiles, the console's map, search, GeoTIFF | Met. GDAL stood in for QGIS. | [Zarr](design/zarr-endpoint.md), [tiles](design/map-tiles.md), [search](design/search-and-geotiff.md) |
 | A failure is never read as fill values | Met, **except** that GDAL and zarr-python 2 do so when they cannot connect | The server cannot prevent that |
-| A warm tile in 100 ms; a cold global view in 2 s | Met: 35 ms and 0.46 s. **Missed** for a day's first coarse tile at each gateway: 0.4 s. | |
-| Zarr at half the native rate | Met without Dask: 0.73 to 0.79. **Borderline** with it: 0.43 to 0.53. | URLs without a number [changed their codec](bugs/short-blosc-chunk.md) afterwards |
+| A warm tile in 100 ms; a cold global view in 2 s | Met: 39 ms and 0.6 to 0.8 s on eight cores. **Missed** for a day's first coarse tile at each gateway: 0.4 s. | |
+| Zarr at half the native rate | Met when idle: 0.80 to 0.83, and 0.50 to 0.55 with Dask. **Missed** at the URL of a replaced result: 0.49. | That URL has [another codec](bugs/short-blosc-chunk.md) |
 | The guide with figures; the README | Met: a tester (model) followed its seven pages from the packages, also with real data | |
 
 ## 45: Promises
@@ -172,12 +172,12 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 | Target | State | Evidence |
 |---|---|---|
 | An independent test of each capability | Met; the finds are below. The values of regridded vectors were not checked. | |
-| Histories against every promise, and again after the last fixes | Met, with the listed gaps: HISTORY | [Final check](measurements/final-history-check.md), [promises](../tests/faults/README.md) |
+| Histories against every promise, and again after the last fixes | Met, with the listed gaps: 12 runs with 187 faults, and no violation | [Final check](measurements/final-history-check.md), [promises](../tests/faults/README.md) |
 | The reproductions do not regress | Met: 302 of 319 pass. Of the 16 failures, 14 have an outdated set-up or expectation, and 2 are known. | [Upgrades](measurements/upgrade-and-packages.md) |
 | Upgrades from three releases; clients of 0.2.0 | Met. Every result gains the coordinate `crs`, which the changelog lists. | The same |
-| `./run asan` in one whole run | ASAN | [Runs](measurements/sanitizer-runs.md) |
+| `./run asan` in one whole run | **Missed:** the one whole run had 66 failures of 3,789, of which 61 came from a deleted Python environment. It reported no memory error, and a rerun of the 66 had no failure. The fuzzers did not run. | [Runs](measurements/sanitizer-runs.md) |
 | `./run tsan` in one whole run | **Missed:** the unit tests and 1,486 of 3,787 cluster tests passed in partial runs. Two races are fixed. A whole run needs about an hour. | [Runs](measurements/thread-sanitizer-run.md) |
-| 100,000 seeds | Met for the schedulers. **Missed** for whole clusters: SEEDS without a violation; all would take 16 core-hours. | [Runs](measurements/simulation-runs.md) |
+| 100,000 seeds | Met for the schedulers. **Missed** for whole clusters: 6,526 without a violation; all would take 16 core-hours. | [Runs](measurements/simulation-runs.md) |
 | The final code at full size, with every row | Met at 4a542074. Later fixes were not measured there. | [Table](measurements/full-size-0.3.0.md) |
 | Alternations with 0.2.0 and the peers; new features through each interface | Met for most benchmarks; the features were timed on a busy machine | [Benchmarks](measurements/release-0.3.0-benchmarks.md), [interfaces](measurements/new-features-by-interface.md) |
 | A true manual; both README commands and the packages on a new machine | Met, but `./run test` was shortened there to 433 of the cluster tests, and clang-tidy to one file | [Upgrades](measurements/upgrade-and-packages.md) |
@@ -195,7 +195,8 @@ and eight other bugs, which are fixed. One test is weaker than before: the bound
 | Studies | None | Missing times read as 1970; built-in names hid registered filters; `round()` of a missing cell in Python; series with a time zone; the outer cells of a regridded input; long steps beside a climatology |
 | Swaths and grids | None | **`--update` and `--skip-existing` could discard another granule;** some grids were taken for swaths |
 | Zarr, tiles, search, GeoTIFF | About 120 reads beside changes and faults | zarr-python 2 accepted a chunk of another version |
-| The release | See above | Swath pixels that counted twice; **the first fix of that omitted pixels,** and was rewritten; dates of local midnights; NaN stored as an integer in Python; second copies of an open ingest's shards; repeated work of a small query |
+| The release | See above | Swath pixels that counted twice; **the fix of that omitted pixels** in three ways, whose last fix had no second check; dates of local midnights; NaN stored as an integer in Python; second copies of an open ingest's shards; repeated work of a small query; [a client that tried only one gateway](bugs/first-connection-timeout.md) |
 
 A [review of the changed tests](measurements/test-review-of-reuse-jobs-and-pools.md) found five weaker ones, and [a later one](measurements/test-review-of-studies-and-grids.md) four, of which one is restored.
-[That of the release](measurements/test-review-of-the-release.md) found none. One simulation seed (1206 at commit 83bc39d) refused a query with an unexplained full queue.
+[That of the release](measurements/test-review-of-the-release.md) found none. The fault tests count repeated work from the client's statistics, which can be too low after a gateway's fault.
+Two tests failed under AddressSanitizer while the host took half of the CPU time. One simulation seed (1206 at commit 83bc39d) refused a query with an unexplained full queue.

@@ -60,6 +60,7 @@
 - [E6: sign extension set flags](e6-widened-flags.md)
 - [E7: a variance depended on the position of an infinity](e7-variance-with-infinity.md)
 - [E8: `//` gave a zero of the wrong sign](e8-sign-of-zero-quotient.md)
+- [A client gave up after one of three gateways](first-connection-timeout.md)
 - [Fused and general members of a scan each read every frame](fused-and-general-members-read-twice.md)
 - [The last bits of a spatial reduction depended on placement](fused-tile-leaves.md)
 - [H1, W8: a late commit undid a command that had nothing to change](h1-late-commit.md)

@@ -2,7 +2,7 @@
 
 An independent tester (model) listed the [promises](../../tests/faults/README.md), and recorded clients under faults with
 [`./run history`](../../docs/internals/simulation.md#random-histories). The machine had 32 cores and a load average of 60 to 440.
-**No run had a violation.** The last two runs are the final check, with new seeds. One change of the product followed them before this entry, ad29452c, in the compiler of Python filters.
+**No run had a violation.** The last three runs are the final check, with new seeds. The last one follows every change of the product, and was run by the author of its last two fixes.
 
 | Commit | Seed | Topology | TLS | Memory, peak (MiB) | Faults | Results compared | Writes | Detached jobs | Partitioned and cached | Restored checkpoints |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -17,9 +17,10 @@ An independent tester (model) listed the [promises](../../tests/faults/README.md
 | 320e738b | 13 | `five-racks` | No | 512, 120 | 16 | 1,682 | 426 | 127 | 130 | 43 |
 | **7d7d7f05** | 101 | `one-node` | No | 128, 73 | 12 | 1,049 | 232 | 67 | 85 | 29 |
 | | 102 | `five-racks` | Yes | 512, 95 | 14 | 855 | 211 | 57 | 77 | 25 |
+| **94c61cf2** | 103 | `two-nodes` | No | 512, 139 | 12 | 1,230 reads | 263 | 93 | 123 | 28 |
 
 The faults include the 5 to 10 of each run's last phase. The last two columns count queries of the command line. Seeds 1 to 3 lacked partial partitions, terminations,
-corrupt partial stores and drains, and seeds 1 to 5 only killed the nodes of the last phase. In the final check, the two clients failed only while all processes were down.
+corrupt partial stores and drains, and seeds 1 to 5 only killed the nodes of the last phase. In seeds 101 and 102, the two clients failed only while all processes were down.
 
 ## Injected bugs
 

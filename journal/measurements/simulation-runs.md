@@ -53,7 +53,8 @@ priority beside sanitizer runs, at a load average of 60 to 440 on 32 cores, and 
 |---|---|---|---|---|
 | e8f04e21 | 0 to 3,600 | 3,275 | 350 | None |
 | 69a81c75 | 3,600 to 5,200 | 1,450 | 150 | None |
-| 320e738b | 5,200 to 5,700 | 369 | 48 | None |
+| 320e738b | 5,200 to 5,800 | 525 | 75 | None |
+| 7d7d7f05 | 5,800 to 6,500 | 639 | 62 | None |
 
 No query was refused with an unexplained full queue, as one was in [seed 1206 of 83bc39d](../design/replica-pools.md#simulation). That seed was not replayed, and its cause remains unknown.
 The check counts only the calls of clients that still wait, so the requests of departed clients may have filled the queue.
