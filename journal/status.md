@@ -10,7 +10,7 @@
 | The layout matches `docs/architecture.md`; version 0.3.0; journal index; no test imports another | Met | |
 | Three intermittent tests | Met; one cause is inferred | [Entry](bugs/intermittent-ci-failures.md), with later ones; [a test killed other tests' nodes](bugs/reused-pid-killed.md) |
 | `./run check` in 3 minutes | **Missed:** over 270 s under load | |
-| `.ci/run` under 25 minutes without caches; three consecutive passes | **Not shown.** One run in a fresh checkout took 34 minutes under load, and failed. With caches, an idle machine needs 13. | |
+| `.ci/run` under 25 minutes without caches; three consecutive passes | **Not shown.** One run in a fresh checkout took 34 minutes under load, and failed. With caches, the release needs 16. | |
 | Record fields for pools and jobs; the `cache` pool | Met | |
 | A service class for `is_small` | Not done | It has 57 files, and no third class has been needed |
 | Measure prefix sharing again | Met: it saves 8 to 20% of the CPU time, and stays | [Keys](design/reuse-keys.md) |
@@ -40,7 +40,7 @@
 |---|---|---|
 | The source profile; no word matching in queries | Met | [Profile](design/source-profile.md), [bound plan](design/bound-plan.md) |
 | The tests of `reports/` | Met: 39 of 40, and the NCO case through `--missing-value`, as the issue allows | |
-| No known issue describes a wrong value under default settings | **Missed:** U1 and C8 (OPeNDAP), O6 and U16 (stale answers), Zarr clients that cannot connect, and SW5 (shared pixels of tracks) | The entries of all but SW5 show no fix in the server. [SW5](bugs/sw5-omitted-pixels.md) needs a comparison with the stored pixels. Four kinds of file do not decide their meaning; the manual states the rule. |
+| No known issue describes a wrong value under default settings | **Missed:** U1 and C8 (OPeNDAP), O6 and U16 (stale answers), Zarr clients that cannot connect, and SW5 (pixels that two files share) | The entries of all but SW5 show no fix in the server. [SW5](bugs/sw5-omitted-pixels.md) needs a comparison with the stored pixels. Four kinds of file do not decide their meaning; the manual states the rule. |
 | SM4; excuses by state; expected failures by symptom | Met: no acknowledged file was lost | [SM4](bugs/sm4-unexplained-seeds.md) |
 | Refuse an untested etcd | Met | |
 | Entries for the remainders | Met; TO2, TM1 and VC4 have no test | |
@@ -175,7 +175,7 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 | Histories against every promise, and again after the last fixes | Met, with the listed gaps: 12 runs with 187 faults, and no violation | [Final check](measurements/final-history-check.md), [promises](../tests/faults/README.md) |
 | The reproductions do not regress | Met: 302 of 319 pass. Of the 16 failures, 14 have an outdated set-up or expectation, and 2 are known. | [Upgrades](measurements/upgrade-and-packages.md) |
 | Upgrades from three releases; clients of 0.2.0 | Met. Every result gains the coordinate `crs`, which the changelog lists. | The same |
-| `./run asan` in one whole run | **Missed:** the one whole run had 66 failures of 3,789, of which 61 came from a deleted Python environment. It reported no memory error, and a rerun of the 66 had no failure. The fuzzers did not run. | [Runs](measurements/sanitizer-runs.md) |
+| `./run asan` in one whole run | **Missed:** the one whole run had 66 failures of 3,789, of which 61 came from a deleted Python environment. It reported no memory error, and a rerun of the 66 had no failure. At 94c61cf2, the unit tests and 230 tests of swaths and reconnections passed. The fuzzers did not run. | [Runs](measurements/sanitizer-runs.md) |
 | `./run tsan` in one whole run | **Missed:** the unit tests and 1,486 of 3,787 cluster tests passed in partial runs. Two races are fixed. A whole run needs about an hour. | [Runs](measurements/thread-sanitizer-run.md) |
 | 100,000 seeds | Met for the schedulers. **Missed** for whole clusters: 6,526 without a violation; all would take 16 core-hours. | [Runs](measurements/simulation-runs.md) |
 | The final code at full size, with every row | Met at 4a542074. Later fixes were not measured there. | [Table](measurements/full-size-0.3.0.md) |
@@ -185,7 +185,7 @@ Two of 118 sampled queries that 0.2.0 ran on nodes of 64 MiB are now refused for
 Independent testers (models) tried format 3, results under faults, the catalog's relays and the source profile. They found three kinds of wrong value in appends
 and eight other bugs, which are fixed. One test is weaker than before: the bound on an append's written bytes excludes parity and padding.
 
-| Later subject | Recorded history under faults | Finds, all fixed; most fixes had a second check |
+| Later subject | Recorded history under faults | Finds, fixed unless stated; most fixes had a second check |
 |---|---|---|
 | Reuse | 27,564 right answers during 31 faults; no restored checkpoint and no partition | None |
 | Detached jobs and saved datasets | 352 equal results and 248 refreshes | **`--save-as --replace` could replace ingested data and reset its access list;** an endless wait; a job that failed by a race |
@@ -195,7 +195,7 @@ and eight other bugs, which are fixed. One test is weaker than before: the bound
 | Studies | None | Missing times read as 1970; built-in names hid registered filters; `round()` of a missing cell in Python; series with a time zone; the outer cells of a regridded input; long steps beside a climatology |
 | Swaths and grids | None | **`--update` and `--skip-existing` could discard another granule;** some grids were taken for swaths |
 | Zarr, tiles, search, GeoTIFF | About 120 reads beside changes and faults | zarr-python 2 accepted a chunk of another version |
-| The release | See above | Swath pixels that counted twice; **the fix of that omitted pixels** in three ways, whose last fix had no second check; dates of local midnights; NaN stored as an integer in Python; second copies of an open ingest's shards; repeated work of a small query; [a client that tried only one gateway](bugs/first-connection-timeout.md) |
+| The release | See above | Swath pixels that counted twice; **the fix of that omitted pixels** in three ways, and **[SW5](bugs/sw5-omitted-pixels.md) remains open;** dates of local midnights; NaN stored as an integer in Python; second copies of an open ingest's shards; repeated work of a small query; [a client that tried only one gateway](bugs/first-connection-timeout.md) |
 
 A [review of the changed tests](measurements/test-review-of-reuse-jobs-and-pools.md) found five weaker ones, and [a later one](measurements/test-review-of-studies-and-grids.md) four, of which one is restored.
 [That of the release](measurements/test-review-of-the-release.md) found none. The fault tests count repeated work from the client's statistics, which can be too low after a gateway's fault.

@@ -9,6 +9,8 @@ trigger, which passed. [H13](h13-regional-anomaly.md) has its own entry.
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
 |---|---|---|---|---|---|---|
 | [SW5](sw5-omitted-pixels.md) | independent tester (model) | Tracks, or swaths without a `platform`, overlap only away from the first and last lines of the one that is stored first | The shared pixels count twice | `sources/swath/repeated_lines.cc` has only 32 sampled cells to compare | Compare with the stored pixels | `test_repeated_pixels.py -k within_two` |
+| [SW5](sw5-omitted-pixels.md) | independent tester (model) | An overlap of at most 1 s whose second granule lacks the first one's edge line; shifted positions without times of pixels, with `repeated` | Pixels count twice | Probably only the stored edge line is searched, and `may_share_inner_pixels` ignores such overlaps | Also search for the source's edge lines | None; the entry has the cases |
+| [SW5](sw5-omitted-pixels.md) | independent tester (model) | `--update` with a gap beyond the 128 outer lines, in an overlap that `repeated` allowed | The neighbour's pixels in the gap are absent | The checksums cover 128 lines | Store the number of omitted lines | None; the entry has the case |
 | [US3](us3-long-time-axis.md) | independent tester (model), part `memory and value fixes` | OPeNDAP or the xarray backend on 745,000 steps with bounds, on a gateway of 512 MiB | A refusal that asks for more memory | `gateway/dataset_description.cc` and `gateway/opendap/opendap_service.cc` copy the whole time axis into the pool `request` | Stream the coordinates | `tests/query/test_long_time_axis.py -k coordinates` |
 | [VB7](vb7-first-write-blocked-disk.md) | independent tester (model), part `restore and status fixes` | The gateway's syncs block during a new cluster's first write | A delay of 20 s | `service/node_catalog_lease.cc` saves the first catalog with witnesses | A shorter timeout for that save | `test_catalog_writes.py -k first_write` |
 | [VB8](vb8-parts-after-backup-restore.md) | independent tester (model), part `restore and status fixes` | A restore of a backup that lacks a finished `--part` | The last part exits with 0, without a version | `catalog/replication/backup.cc` keeps the outdated part states | Mark them as lost | `test_catalog_writes.py -k last_part` |

@@ -35,4 +35,12 @@ four samples that counted twice because the stored file began with another buoy;
 **Tests.** In `tests/swath/test_repeated_pixels.py`, from `test_scan_lines_of_an_instrument_at_rest_count_once` on. Three of them are expected failures.
 
 **The gap in an update** is now refused. The replacement had needed only the edge line. The number of lines that a neighbour omits is not stored, so it must now match all 128 checksums at that edge,
-or come with the neighbour's file. That also refuses some harmless updates. This fix had no second check.
+or come with the neighbour's file. That also refuses some harmless updates. A third tester (model) confirmed it at both edges, and found three cases that remain open and have no test:
+
+| Case, with `FINE_SCANNER` | Pixels stored | Expected |
+|---|---|---|
+| Lines 0 to 230, and lines 200 to 400 without line 229, in a new ingest or an update with both files | 25,740 | 24,000 |
+| Overlapping granules without times of pixels, shifted by 0.0001 degrees, with `repeated` | 25,200 | 24,000 |
+| An overlap of 200 lines with `repeated`, and then an update that lacks ten lines beyond the outer 128 | 35,400 | 36,000 |
+
+Three testers in a row found new cases, so comparing summaries of lines is probably the wrong design. The ingest should compare the stored pixels themselves.
